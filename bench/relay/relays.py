@@ -47,7 +47,7 @@ class Relay:
     listed: bool = True  # the cars are in its credentials.csv
     queue: str | None = None  # of its cable, in the words of tc. Without one it is on loopback
     xdp: bool = False  # on that cable
-    profile: Path | None = None  # for `perf record` of the measured time
+    profile: Path | None = None  # for `perf record` of its cores in the measured time
     crowded: bool = False  # the load and the other sites run on its cores
 
     @property
@@ -263,8 +263,8 @@ def run(relay: Relay, load: dict[str, float], crash: str = "") -> Outcome:
             pid = stack.enter_context(process(commands[0], folder, own))
         before = cpu_nanoseconds(pid, link)
         if relay.profile:
-            record = ["perf", "record", "-q", "-F", "997", "-o", str(relay.profile), "-p", str(pid), "sleep"]
-            stack.enter_context(subprocess.Popen(pinned([*record, str(load["seconds"])], for_homes)))
+            record = ["perf", "record", "-qF997", "-o", str(relay.profile), "-C", ",".join(map(str, own))]
+            stack.enter_context(subprocess.Popen(pinned([*record, "sleep", str(load["seconds"])], for_homes)))
         generator.stdout.readline()
         spent = cpu_nanoseconds(pid, link) - before
         output = generator.stdout.read()

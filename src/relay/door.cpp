@@ -1,5 +1,6 @@
 #include "relay/door.h"
 
+#include <bit>
 #include <cmath>
 
 #include "base/random.h"
@@ -58,10 +59,10 @@ bool DoorRule::admits(ByteView datagram, const Address& from) const {
 }
 
 DoorRule DoorRule::coarse() const {
-  constexpr uint32_t kFine = UINT32_MAX >> 7;
-  const uint64_t last = (uint64_t{last_place} + (start & kFine)) | kFine;
+  const uint32_t fine = std::min(UINT32_MAX >> 7, UINT32_MAX >> std::countl_zero(last_place | 1) >> 6);
+  const uint64_t last = (uint64_t{last_place} + (start & fine)) | fine;
   if (last >= UINT32_MAX - UINT32_MAX / 8) return {.bars = bars};
-  return {factor, start & ~kFine, static_cast<uint32_t>(last), static_cast<uint32_t>(last), bars};
+  return {factor, start & ~fine, static_cast<uint32_t>(last), static_cast<uint32_t>(last), bars};
 }
 
 Door::Door(uint64_t salt) : rule_{.factor = static_cast<uint32_t>(mix(salt)) | 1} {}
@@ -82,14 +83,16 @@ void Door::review(Duration span) {
   const int strikes_free = stalled_ * kStalledOneIn > span ? kStrikesFreeStalled : kStrikesFree;
   if (lag <= kCaughtUp) {
     strikes_ = steps_ = 0;
+    lag_peak_ = {};
     widen(span);
-  } else if (lag < lag_before_ - span / kGainOneIn) {
+  } else if (lag < lag_low_ - span / kGainOneIn) {
     strikes_ = std::clamp(strikes_ - 1, 0, strikes_free - 1);
     steps_ = 0;
   } else if (++strikes_ > strikes_free) {
     narrow(lag);
   }
-  lag_before_ = lag;
+  lag_low_ = lag > lag_peak_ ? lag : std::min(lag_low_, lag);
+  lag_peak_ = std::max(lag_peak_, lag);
   start_ = std::fmod(start_ + width_ * (1 - width_) * to_seconds(span) / to_seconds(kTurn), 1);
   rule_.start = place_of(start_);
   rule_.last_place = place_of(width_) - 1;

@@ -110,7 +110,9 @@ class Door {
   double start_ = 0;
   int strikes_ = 0;  // periods in which the queue has not shortened
   int steps_ = 0;    // by which it has narrowed since that last did
-  Duration lag_before_{};
+  // The wait in a full queue goes up and down. So it shortens only by falling below all since its peak.
+  Duration lag_peak_{};
+  Duration lag_low_{};
   Instant ticked_at_ = kLongAgo;
 
   // Of the present period.

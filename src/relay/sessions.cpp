@@ -12,6 +12,7 @@ constexpr Duration kRoundPeriod = 2s;
 
 constexpr Duration kIdleMax = 20s;
 constexpr int kSessionsPerTick = 64;
+constexpr size_t kRoundsAhead = 3;
 
 // One sender in one stream may have this many sessions of its own, and this many seats for its receivers.
 // That is more than are in use, because old ones linger for a while.
@@ -35,7 +36,7 @@ Session* Sessions::add(Session session, Instant now) {
     session.id = ++id_last_;
   } while (session.id == 0 || sessions_.contains(session.id));
   session.last_heard = now;
-  Session& added = sessions_.emplace(id_last_, std::move(session)).first->second;
+  Session& added = *(sessions_[id_last_] = std::make_unique<Session>(std::move(session)));
   set_served(added, true);
   auto& members = by_stream_[added.stream];
   members.insert(members.begin(), {added.car, added.sender, &added});
@@ -218,7 +219,7 @@ void Sessions::count_fragments(const Session& session, const wire::UsageReport& 
 
 Session* Sessions::find(uint32_t id) {
   const auto found = sessions_.find(id);
-  return found == sessions_.end() ? nullptr : &found->second;
+  return found == sessions_.end() ? nullptr : found->second.get();
 }
 
 std::span<const Sessions::Member> Sessions::members(StreamId stream) const {
@@ -236,7 +237,7 @@ Session* Sessions::route(StreamId stream, CarId sender, CarId car) const {
 std::vector<CarId> Sessions::cars() const {
   std::vector<CarId> cars;
   for (const auto& [id, session] : sessions_) {
-    if (session.routed) cars.push_back(session.car);
+    if (session->routed) cars.push_back(session->car);
   }
   return cars;
 }
@@ -244,7 +245,7 @@ std::vector<CarId> Sessions::cars() const {
 // A car that only asks for revocations attaches too, but invites nobody.
 size_t Sessions::sender_count() const {
   return std::ranges::count_if(sessions_, [&](const auto& entry) {
-    const Session& session = entry.second;
+    const Session& session = *entry.second;
     const auto invited = [&](const Member& each) {
       return each.sender == session.car && each.car != session.car;
     };
@@ -253,7 +254,7 @@ size_t Sessions::sender_count() const {
 }
 
 void Sessions::erase(uint32_t id) {
-  Session& session = sessions_.at(id);
+  Session& session = *sessions_.at(id);
   set_served(session, false);
   auto& members = by_stream_.at(session.stream);
   members.erase(std::ranges::find(members, &session, &Member::session));
@@ -271,7 +272,7 @@ bool Sessions::end_if_invalid(const Session& session) {
 
 void Sessions::review_renewals() {
   for (auto& [id, session] : sessions_)
-    session.renewal_waits = renewal_for(session.credential, context_) != nullptr;
+    session->renewal_waits = renewal_for(session->credential, context_) != nullptr;
 }
 
 void Sessions::end_invalid() {
@@ -342,10 +343,19 @@ void Sessions::note_silent(const Session& session) {
   if (session.routed && session.has_viewers) context_.counters.add(Counter::kLastStreamsLost);
 }
 
+// The sessions of streams that were shed are in no cache, and may be many times those that are served.
+void Sessions::prefetch_rounds() const {
+  if (rounds_.size() <= 2 * kRoundsAhead) return;
+  sessions_.prefetch_entry(rounds_[2 * kRoundsAhead].second);
+  const auto next = sessions_.find(rounds_[kRoundsAhead].second);
+  if (next != sessions_.end()) prefetch(next->second.get(), sizeof(Session));
+}
+
 void Sessions::tick(Instant now) {
   for (int i = 0; i < kSessionsPerTick && !rounds_.empty() && now >= rounds_.front().first; ++i) {
     const uint32_t id = rounds_.front().second;
     rounds_.pop_front();
+    prefetch_rounds();
     Session* session = find(id);
     if (session == nullptr || end_if_invalid(*session)) continue;
     if (session->proved && now - session->last_heard < 2 * kRoundPeriod)

@@ -6,8 +6,6 @@
 // session until a fresh datagram under its keys has proved it.
 #pragma once
 
-#include <absl/container/node_hash_map.h>
-
 #include <deque>
 
 #include "relay/accounts.h"
@@ -151,6 +149,7 @@ class Sessions {
   void prove(Session& session);
   void set_served(Session& session, bool served);
   void make_room_for(const Session& session);
+  void prefetch_rounds() const;
   void note_silent(const Session& session);
   bool end_if_invalid(const Session& session);
   Bytes begin(const Session& session, wire::Kind kind) const;
@@ -162,7 +161,7 @@ class Sessions {
 
   Context& context_;
   Accounts& accounts_;
-  absl::node_hash_map<uint32_t, Session> sessions_;
+  PrefetchMap<uint32_t, std::unique_ptr<Session>> sessions_;
   PrefetchMap<StreamId, absl::InlinedVector<Member, 1 + kReceiversMax>> by_stream_;
   std::deque<std::pair<Instant, uint32_t>> rounds_;  // when to see whether each session is still in use
   uint32_t id_last_ = 0;

@@ -2,6 +2,7 @@
 // waits long while it grows.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
 #include <array>
@@ -34,7 +35,9 @@ class Guarded {
 template <typename Value>
 class SharedMap {
  public:
-  using Part = absl::node_hash_map<CarId, Value>;
+  // Plain values are in the table itself, and move as it grows.
+  using Part = std::conditional_t<std::is_trivially_copyable_v<Value>, absl::flat_hash_map<CarId, Value>,
+                                  absl::node_hash_map<CarId, Value>>;
 
   std::optional<Value> find(CarId car) {
     return part_of(car).use([&](const Part& part) {

@@ -28,7 +28,7 @@ set(untimed
   accepted_loss apply apply_verdicts bills changes city_table closing disasters doubts drawn_procedures fence
   fence_names_and_http few_descriptors fleet_settings http key_procedures ledger ledger_procedures lost_disks
   metros older_folders outsiders readers refounding relay_stops replicas resets rotation shorter_renewal
-  small_disk snapshots stale_relays strangers corner units upgrade upgrade_steps)
+  small_disk snapshots stale_relays strangers corner units upgrade upgrade_steps xdp)
 list(TRANSFORM untimed PREPEND test_)
 
 file(GLOB scripts CONFIGURE_DEPENDS test_*.py)

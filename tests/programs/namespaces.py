@@ -15,6 +15,7 @@ from fleet import FleetTest, Member
 LOSS_PERCENT = 1
 # As under the packaged units. Without these, the kernel's network code treats root as any other user.
 NO_CAPABILITIES = ["setpriv", "--bounding-set=-all", "--inh-caps=-all", "--no-new-privs"]
+XDP_CAPABILITIES = ["setpriv", "--bounding-set=-all,+bpf,+net_admin,+net_raw,+ipc_lock", *NO_CAPABILITIES[2:]]
 
 
 def can_make_namespaces() -> bool:
@@ -24,6 +25,8 @@ def can_make_namespaces() -> bool:
 
 @unittest.skipUnless(can_make_namespaces(), "network namespaces need root, iproute2 and nftables")
 class NamespaceTest(FleetTest):
+    xdp = os.environ.get("SIDELINK_DATAPATH") == "xdp"  # for its relays
+
     def host(self, name: str) -> list[str]:
         space = f"sidelink-{os.getpid()}-{name}"
         subprocess.run(["ip", "netns", "add", space], check=True)
@@ -33,8 +36,11 @@ class NamespaceTest(FleetTest):
         return prefix
 
     def member(self, role: str, number: int, settings: str = "", prefix: Sequence[str] = ()) -> Member:
+        xdp = self.xdp and role == "relay" and bool(prefix)
+        if xdp:
+            settings += '\ndatapath = "xdp"' + ("" if "interface" in settings else '\ninterface = "eth0"')
         member = super().member(role, number, settings, prefix)
-        member.program[:0] = NO_CAPABILITIES
+        member.program[:0] = XDP_CAPABILITIES if xdp else NO_CAPABILITIES
         return member
 
     def shell(self, host: list[str], script: str) -> str:

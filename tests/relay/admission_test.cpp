@@ -56,8 +56,8 @@ struct Crowd : testing::Test {
          .credential = with_credential ? std::optional(from.credential) : std::nullopt});
   }
 
-  void feed(const Bytes& datagram, Duration waited = {}) {
-    relay.on_datagram(loopback_address(9), datagram, now - waited, now);
+  void feed(const Bytes& datagram, Duration waited = {}, Duration doubt = {}) {
+    relay.on_datagram(loopback_address(9), datagram, now - waited, now, doubt);
   }
 
   std::vector<Send> take_sends() { return std::exchange(relay.output().sends, {}); }
@@ -128,6 +128,15 @@ struct Crowd : testing::Test {
               kWall,
               now};
 };
+
+TEST_F(Crowd, WhatMayHaveWaitedTooLongGetsNoAnswerAndADoubtIsNeverClaimedAsTimeHeld) {
+  Sender sender = attach(car(1));
+  feed(seal(sender, {{.reply_wanted = true}}), 0ms, 300ms);
+  feed(attach_of(car(1)), 0ms, 300ms);
+  EXPECT_THAT(take_sends(), testing::IsEmpty());
+  feed(seal(sender, {{.reply_wanted = true}}), 0ms, 100ms);
+  EXPECT_EQ(take(wire::Kind::kReply).at(0).held, 0ms);
+}
 
 TEST_F(Crowd, ASenderThatFloodsIsBarredForAWhileAndOthersAreNot) {
   Sender flooder = attach(car(1));

@@ -129,6 +129,17 @@ TEST(Door, AWorkerThatHasHalfACoreServesHalfAsMany) {
   EXPECT_GE(worker.run(0.9 * kStreamsFull, 2s, 0, stalled).well_served, 0.4 * kStreamsFull);
 }
 
+// A full queue cannot lengthen, and its wait goes up and down with the worker's share of its core.
+TEST(Door, NarrowsQuicklyThoughTheWaitInAFullQueueIsUneven) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    SeededEntropy entropy(seed);
+    Door door(seed);
+    for (Instant now{1h}; now < Instant{1h + 800ms}; now += 10ms)
+      door.note_turn({10ms, 15ms + entropy.next() % 8000 * 1us, 4ms}, now);
+    EXPECT_LT(door.open_share(), 0.5) << seed;
+  }
+}
+
 TEST(Door, ACrowdThatArrivesGivesWayToTheStreamsThatAreServed) {
   ModelWorker worker(1);
   EXPECT_EQ(worker.run(0.6 * kStreamsFull, 2s, 2 * kStreamsFull).shed, 0);
@@ -178,6 +189,13 @@ TEST(Door, ItsCoarseRuleAdmitsAllThatItDoesAndLittleMore) {
       more += rule.coarse().admits(uplink(stream), kCar) && !admitted ? 1 : 0;
     }
     EXPECT_LT(more, last < UINT32_MAX / 4 * 3 ? 40 : 180);
+  }
+}
+
+TEST(Door, TheCoarseRuleOfANarrowArcIsAsCloseToIt) {
+  for (uint32_t last = UINT32_MAX / 64; last < UINT32_MAX / 2; last += last / 7) {
+    const DoorRule rule{1, last * 31, last, last};
+    EXPECT_LT(rule.coarse().last_place, 1.07 * last);
   }
 }
 

@@ -20,6 +20,7 @@ class Datapath {
   virtual void admit(const relay::DoorRule& rule) = 0;
   // Its reader goes by the clock, and does not wait on the lanes' descriptors.
   virtual void set_polled(bool polled) = 0;
+  virtual bool merges_runs() const { return true; }  // of datagrams for one address, which then cost less
   // Its lanes must be read this often, even if nothing comes.
   virtual Duration read_every() const { return 1h; }
 

@@ -92,7 +92,7 @@ Duration Pump::finish_turn(Instant began, Duration lag, Duration late) {
 void Pump::transmit() {
   std::vector<relay::Send>& sends = relay_.output().sends;
   if (sends.empty()) return;
-  gather_by_address(sends);
+  if (merges_runs_) gather_by_address(sends);
   for (const relay::Send& send : sends)
     tickets_.send(send.to, send.bytes, clock_.deadline_to_system(send.send_by), send.charge);
   tickets_.hand_over(settler());

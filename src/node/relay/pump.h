@@ -32,7 +32,8 @@ class Pump {
   static constexpr Duration kGrantsMayWait = 3ms;
 
   // It sends by `port`. All three must outlive it.
-  Pump(const Clock& clock, relay::Relay& relay, Port& port) : clock_(clock), relay_(relay), port_(port) {}
+  Pump(const Clock& clock, relay::Relay& relay, Port& port, bool merges_runs = true)
+      : clock_(clock), relay_(relay), port_(port), merges_runs_(merges_runs) {}
 
   // `elsewhere` gives true if it has taken a datagram that is for another thread.
   void pass_on(std::function<bool(const Arrival&)> elsewhere) { elsewhere_ = std::move(elsewhere); }
@@ -61,6 +62,7 @@ class Pump {
   const Clock& clock_;
   relay::Relay& relay_;
   Port& port_;
+  const bool merges_runs_;
   std::function<bool(const Arrival&)> elsewhere_;
   Tickets<relay::Charge> tickets_{port_};
   Instant now_ = clock_.now();

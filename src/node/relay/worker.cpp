@@ -48,7 +48,7 @@ void Worker::use(std::shared_ptr<Datapath> datapath) {
   }
   lanes_.clear();
   for (Port* lane : datapath->lanes()) lanes_.emplace_back(hooks_.filters, thread_.loop(), *lane);
-  pump_.emplace(clock_, relay_, lanes_.back().front());
+  pump_.emplace(clock_, relay_, lanes_.back().front(), datapath->merges_runs());
   pump_->pass_on(hooks_.elsewhere);
   pump_->note_work(std::exchange(earlier_.work, {}).front());
   datapath_ = std::move(datapath);

@@ -125,6 +125,7 @@ class XdpDatapath final : public Datapath {
   }
 
   void set_polled(bool polled) override { sockets_->set_polled(polled); }
+  bool merges_runs() const override { return false; }
   Duration read_every() const override { return xdp::Inlet::kLookEvery; }
   bool is_open() const override { return sockets_->is_open(); }
 

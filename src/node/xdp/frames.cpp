@@ -6,7 +6,6 @@
 #include <netinet/udp.h>
 
 #include <cstring>
-#include <numeric>
 
 #include "node/io/socket_address.h"
 
@@ -29,16 +28,17 @@ ByteView view_of(const T& value) {
 
 // The sum of RFC 1071, not yet folded. It is the same in either order of bytes.
 uint64_t sum_of(ByteView bytes) {
-  constexpr size_t kStep = 32;
-  std::array<uint64_t, kStep / sizeof(uint32_t)> sums{};
-  const auto add = [&](const uint8_t* block) {
-    for (size_t word = 0; word < sums.size(); ++word) sums[word] += read<uint32_t>(block + 4 * word);
-  };
-  for (; bytes.size() >= kStep; bytes = bytes.subspan(kStep)) add(bytes.data());
-  std::array<uint8_t, kStep> last{};
-  std::ranges::copy(bytes, last.begin());
-  add(last.data());
-  return std::reduce(sums.begin(), sums.end());
+  using Words = uint64_t __attribute__((vector_size(16)));
+  Words low{}, high{};
+  for (; bytes.size() >= sizeof(Words); bytes = bytes.subspan(sizeof(Words))) {
+    const auto words = read<Words>(bytes.data());
+    low += words & UINT32_MAX;
+    high += words >> 32;
+  }
+  uint64_t sum = low[0] + low[1] + high[0] + high[1];
+  for (; bytes.size() >= sizeof(uint16_t); bytes = bytes.subspan(sizeof(uint16_t)))
+    sum += read<uint16_t>(bytes.data());
+  return bytes.empty() ? sum : sum + htons(bytes[0] << 8);
 }
 
 uint16_t checksum_of(uint64_t sum) {

@@ -49,7 +49,7 @@ void Outlet::send(const Address& to, ByteView bytes, Instant send_by, std::optio
   hops_.expect(queued.from, to);
   queued.frame = spare_.back();
   spare_.pop_back();
-  std::ranges::copy(bytes, setup_.queue->at(queued.frame + kPayloadAt));
+  std::copy_n(bytes.data(), bytes.size(), setup_.queue->at(queued.frame + kPayloadAt));
   queued_.push_back(queued);
 }
 
