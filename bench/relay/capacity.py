@@ -90,8 +90,6 @@ class Bench:
         pace = self.options.cars_per_s or CONNECTING_PER_CORE * relay.cores
         seed = self.options.seed or random.getrandbits(32)
         usual = {"seconds": self.options.seconds, "cars-per-s": pace, "seed": seed}
-        if self.options.warm_up:
-            usual["warm-up-s"] = self.options.warm_up
         outcome = run(relay, usual | load, crash)
         self.all_right &= checks(outcome)[:2] == [0, 0]
         return outcome
@@ -168,7 +166,8 @@ class Bench:
         print_heading("repairs", "relay", "offered a second", "delivered", "hold p99, ms", "cores",
                       "busiest threads", "a CPU-second", *CHECKS)
         cores, seconds = self.options.cores, self.options.seconds
-        relays = self.relays + [replace(self.relays[0], name=kind, kind=kind, xdp=False) for kind in self.options.peers]
+        relays = self.relays + [replace(self.relays[0], name=kind, kind=kind, xdp=False)
+                                for kind in self.options.peers]
         for shape in self.options.shapes:
             packets, offload = SHAPES[shape]
             for rate in self.options.rates:
@@ -209,7 +208,6 @@ def main() -> None:
                         help="compared packets a second, for each core")
     parser.add_argument("--cars-per-s", type=int, help="how fast cars connect before a run")
     parser.add_argument("--seconds", type=float, default=5, help="measured in each run")
-    parser.add_argument("--warm-up", type=float, help="seconds of full load before that (default: 1)")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--seed", type=int, help="of the traffic (default: a new one for each run)")
     parser.add_argument("--sidelink", type=program, default=Relay.program, help="the build to measure")

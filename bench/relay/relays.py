@@ -237,7 +237,8 @@ def run(relay: Relay, load: dict[str, float], crash: str = "") -> Outcome:
             link = stack.enter_context(cable(relay.queue, own, for_load[-rings:]))
             for_load = own if relay.crowded else for_load[:-rings] or for_load
         if relay.xdp:
-            relay = replace(relay, settings=(*relay.settings, 'datapath = "xdp"', f'interface = "{link.name}"'))
+            keys = ('datapath = "xdp"', f'interface = "{link.name}"')
+            relay = replace(relay, settings=relay.settings + keys)
         # Not in /tmp, which may be in memory: the ledger's syncs must reach a disk.
         folder = Path(stack.enter_context(run_folder(BUILD)))
         ports = free_ports(2 * SITES)

@@ -208,10 +208,10 @@ std::set<std::array<uint8_t, 16>> own_addresses(const Address& listen) {
 
 Result<Program> Program::load(const Address& listen, size_t workers, size_t queues) {
   Program made(listen, workers);
-  if (!(made.addresses_ = make_map(BPF_MAP_TYPE_HASH, sizeof listen.ip, 1, kAddressesMax)) ||
-      !(made.rules_ = make_map(BPF_MAP_TYPE_ARRAY, sizeof(uint32_t), sizeof(Rule), workers)) ||
-      !(made.sockets_ =
-            make_map(BPF_MAP_TYPE_XSKMAP, sizeof(uint32_t), sizeof(int), queues * workers * kLanes)))
+  made.addresses_ = make_map(BPF_MAP_TYPE_HASH, sizeof listen.ip, 1, kAddressesMax);
+  made.rules_ = make_map(BPF_MAP_TYPE_ARRAY, sizeof(uint32_t), sizeof(Rule), workers);
+  made.sockets_ = make_map(BPF_MAP_TYPE_XSKMAP, sizeof(uint32_t), sizeof(int), queues * workers * kLanes);
+  if (!made.addresses_ || !made.rules_ || !made.sockets_)
     return fail("the kernel refuses the program's tables: {}", last_error());
   Assembler code;
   read_headers(code);

@@ -62,9 +62,11 @@ Result<std::shared_ptr<Queue>> Queue::open(const Setup& setup) {
 }
 
 Result<> Queue::make_pool() {
-  if (!(owner_ = open_socket())) return fail("the kernel gives no AF_XDP socket: {}", last_error());
+  owner_ = open_socket();
+  if (!owner_) return fail("the kernel gives no AF_XDP socket: {}", last_error());
   const size_t bytes = (setup_.frames_in + setup_.frames_out) * kFrameBytes;
-  if (!(pool_ = map(bytes, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0))) return fail("no memory: {}", last_error());
+  pool_ = map(bytes, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (!pool_) return fail("no memory: {}", last_error());
   madvise(pool_.get(), bytes, MADV_HUGEPAGE);
   // This is xdp_umem_reg, whose padding later kernels read as a field.
   struct {
