@@ -1,9 +1,10 @@
-// The encoding of one frame: its tiles, two at a time if their rows have come, each tried again if the frame
-// would otherwise end over its limit or under its floor.
+// The encoding of one frame: its tiles, two at a time if their rows have come, each paced by its rows, and
+// tried again if the frame would still end over its limit or under its floor.
 //
 // Every tile then passes one gate. It leaves once the tiles so far have no more than their part of the
 // frame's ceiling. So a frame that is too large is never finished, and has seldom begun to leave. A
 // tile also waits while the rest might take the frame over its limit, so that it can still be made coarser.
+// The smallest frames wait whole, so they are never over a limit that their coarsest tiles would keep.
 #pragma once
 
 #include <array>
@@ -12,6 +13,7 @@
 #include "media/blocks/encoder.h"
 #include "media/codec/frame_planner.h"
 #include "media/codec/reference_store.h"
+#include "media/codec/row_pace.h"
 #include "media/codec/side_thread.h"
 #include "media/codec/tile_encoder.h"
 
@@ -61,12 +63,12 @@ class FrameEncoding {
 
   using LaterTry = std::shared_future<Try>;  // made by whichever thread first waits for it
 
-  double bytes_needed(size_t place, double spent) const;
+  ByteRange range_for(size_t place, double spent, int quantiser) const;
   int first_quantiser(size_t place, double spent) const;
   void reconstruct_sent_tile(size_t side);
-  Try compress(const TilePlan& tile, int quantiser);
+  Try compress(const TilePlan& tile, int quantiser, RowPace* pace = nullptr);
   Result<> await_rows(size_t place);
-  LaterTry try_later(size_t place, double spent);
+  LaterTry try_later(size_t place, double spent, double doubt);  // `spent` may prove larger by `doubt`
   Result<Try> first_try(size_t place);
   Try fit(size_t place, Try attempt);
   bool may_need_squeezing(std::span<const Try> held) const;
@@ -80,6 +82,7 @@ class FrameEncoding {
   int planned_ = 0;  // the quantiser with which the tiles were expected to fit
   double spent_ = 0;
   size_t bytes_sent_ = 0;
+  int retries_ = 0;  // only the caller's thread makes them
   // The bytes expected of the tiles whose rows have come: by the last picture, and by those rows.
   double guessed_ = 0;
   double measured_ = 0;
