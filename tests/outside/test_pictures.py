@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import replace
+from itertools import product
 from typing import Any
 
 from .doctoring import SceneTest, scene_folder
@@ -9,7 +10,7 @@ from .plan import FPS
 from .scenes import film
 from .scenes.film import COVERED, FROZEN, REEL, Box
 from .scenes.frozen import Frozen
-from .scenes.pictures import RAW_VIEWER, Pictures, Shown
+from .scenes.pictures import RAW_VIEWER, Digest, Pictures, Shown
 
 
 class FarCars(SceneTest[Pictures]):
@@ -78,8 +79,19 @@ class FarCars(SceneTest[Pictures]):
         self.assert_broken("frames.stale", "frames.out_of_order_or_twice", "frames.never_captured")
 
     def test_two_cars_show_different_pixels(self) -> None:
-        self.scene.second_digests = [(shown.number or 0, b"another") for shown in self.screen]
+        self.scene.second_digests = [(shown.number or 0, Digest()) for shown in self.screen]
         self.assert_broken("frames.altered")
+
+    def test_one_pixel_differs_whether_neither_car_has_dimmed_or_one_or_both(self) -> None:
+        picture = next(film.decoded(scene_folder(self.name) / "camera.h264", "-frames:v", "1"))
+        other = bytearray(picture)
+        other[400 * film.WIDTH + 600] ^= 64
+        for first, second in product((bytes, film.dimmed), repeat=2):
+            self.screen[:] = [replace(self.screen[self.place], digest=Digest.of(first(picture)))]
+            self.place = 0
+            for shown, altered in (picture, False), (bytes(other), True):
+                self.scene.second_digests = [(self.screen[0].number or 0, Digest.of(second(shown)))]
+                self.assertEqual("frames.altered" in self.judged().violations, altered)
 
     def test_a_steady_view_that_is_dimmed(self) -> None:
         self.change_looks(dimmed=True)

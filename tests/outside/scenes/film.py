@@ -170,7 +170,10 @@ def _reel(kind: int, take: int, clip: Path | None) -> Iterator[bytes | bytearray
             _paint_label(picture, number)
             yield picture
     elif kind == FROZEN:
-        yield from [next(_reel(ROAD, 0, clip))] * REEL
+        # With the label 0, its last picture could be taken for the next reel's first.
+        picture = bytearray(next(_reel(ROAD, 0, clip)))
+        _paint_label(picture, (1 << _LABEL_BITS) // 2)
+        yield from [picture] * REEL
     else:
         source = (["-stream_loop", "-1", "-i", str(clip), "-vf", f"scale={WIDTH}x{HEIGHT}"] if clip
                   else ["-f", "lavfi", "-i", _DRAWN.format(seed=_FIRST_SEED + take)])
@@ -229,6 +232,15 @@ def is_dimmed(picture: bytes) -> bool:
     """A view that comes and goes is shown at half its brightness, which the grating's mean level shows."""
     level = level_of(picture, Box(_GRATING_X, _GRATING_Y, _GRATING_SIDE, _GRATING_SIDE))
     return abs(level - (_DARK + _LIGHT) / 4 - 8) < 15
+
+
+def dimmed(picture: bytes) -> bytes:
+    """Exactly as a car dims it, unless it has."""
+    if is_dimmed(picture):
+        return picture
+    luma = bytes(min(level // 2 + 8, 119) for level in range(256))
+    chroma = bytes(level // 4 + level // 8 + 80 for level in range(256))
+    return picture[:WIDTH * HEIGHT].translate(luma) + picture[WIDTH * HEIGHT:].translate(chroma)
 
 
 def undimmed(picture: bytes) -> bytes:

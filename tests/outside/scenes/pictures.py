@@ -29,6 +29,21 @@ _BURST_LOSSES = (0.1, 0.3, 0.5, 0.7, 0.9)
 _QUIET_LOSS = 0.002
 
 
+@dataclass(frozen=True)
+class Digest:
+    """Each car dims for itself, so a picture that is not dimmed has the checksum of its dimmed form too."""
+
+    dimmed: int = 0
+    bright: int | None = None
+
+    @staticmethod
+    def of(picture: bytes) -> "Digest":
+        return Digest(_checksum(film.dimmed(picture)), None if film.is_dimmed(picture) else _checksum(picture))
+
+    def agrees_with(self, other: "Digest") -> bool:
+        return self.dimmed == other.dimmed and (None in (self.bright, other.bright) or self == other)
+
+
 @dataclass
 class Shown:
     """A picture that left its car between `since` and `at`. A blank one has no `look`."""
@@ -37,7 +52,7 @@ class Shown:
     at: float
     number: int | None
     look: Look | None
-    digest: bytes = b""
+    digest: Digest = Digest()
 
 
 @dataclass
@@ -52,20 +67,20 @@ class Pictures:
     reels: list[int]
     traffic: Traffic
     screens: dict[int, list[Shown]]
-    second_digests: list[tuple[int, bytes]]
+    second_digests: list[tuple[int, Digest]]
     statuses: list[Status]
     bad_exits: list[str]
     replays: bool
 
 
-def _digest(picture: bytes) -> bytes:
+def _checksum(picture: bytes) -> int:
     """Each car times the marking of reduced pictures for itself, so wherever that may stand is left out."""
     width, area, crc = film.WIDTH, film.WIDTH * film.HEIGHT, 0
     for y in range(80, film.HEIGHT):
         crc = zlib.crc32(picture[y * width + 20:(y + 1) * width - 20], crc)
         for plane in (area, area * 5 // 4) if y % 16 in range(2, 14, 2) else ():
             crc = zlib.crc32(picture[plane + y * width // 4:plane + (y + 2) * width // 4], crc)
-    return crc.to_bytes(4, "big")
+    return crc
 
 
 class _Showing:
@@ -118,10 +133,10 @@ class _Showing:
         self._save(samples, "raw")
         return shown
 
-    def digest_pipe(self, path: Path) -> list[tuple[int, bytes]]:
+    def digest_pipe(self, path: Path) -> list[tuple[int, Digest]]:
         """It is numbered once it has been read, since a stalled reader gets a newer one than it saw come."""
-        return [(number, _digest(picture)) for picture, _, _ in self._read_pipe(path)
-                if not film.is_blank(picture) and not film.is_dimmed(picture)
+        return [(number, Digest.of(picture)) for picture, _, _ in self._read_pipe(path)
+                if not film.is_blank(picture)
                 and (number := self._number_of(film.read_label(picture), self._clock.now())) is not None]
 
     def watch_rtp(self, source: socket.socket) -> list[Shown]:
@@ -157,7 +172,7 @@ class _Showing:
                 else "car-lost" if any(levels == 40 and kept < 0.5 for levels, kept in look.kept)
                 else "reduced" if look.reduced else "full")
         samples[sort] = picture
-        return Shown(since, at, number, look, _digest(picture))
+        return Shown(since, at, number, look, Digest.of(picture))
 
     def _save(self, samples: dict[str, bytes], screen: str) -> None:
         machine.stop_prioritising()

@@ -85,15 +85,14 @@ def _check_same_pixels(scene: Pictures, verdict: Verdict) -> None:
     """Two cars that lost different packets decode the same pixels, as a decoder that lost none would.
 
     Each car times the warning of a frozen camera for itself, so the pictures that may bear it are left out.
-    So are those that either has dimmed.
     """
-    first = {shown.number: shown.digest for shown in scene.screens[RAW_VIEWER]
-             if not (shown.look and shown.look.dimmed)}
+    first = {shown.number: shown.digest for shown in scene.screens[RAW_VIEWER]}
     for number, digest in scene.second_digests:
         lately = (number, max(number - int(_NOTICED_AFTER * FPS), 0))
         if number in first and all(scene.reels[each // REEL] == ROAD for each in lately):
             verdict.figures["pictures.compared"] += 1
-            if digest != first[number]:
+            verdict.figures["pictures.compared_dimmed"] += None in (digest.bright, first[number].bright)
+            if not digest.agrees_with(first[number]):
                 verdict.fail("frames.altered", scene.start + number / FPS, f"two cars differ in {number}")
 
 

@@ -19,6 +19,9 @@ std::string what_it_needs(Codec codec) {
                      kCodecNames.at(static_cast<size_t>(codec)));
 }
 
+// A driver is at the corner within seconds, so its view cannot wait for a place on the channel.
+wire::Wish wish_for(bool corner) { return corner ? wire::Wish::kUrgent : wire::Wish::kOrdinary; }
+
 }  // namespace
 
 Watches::Watches(EventLoop& loop, CarProcess& car, const car::Fixes& fixes)
@@ -45,10 +48,11 @@ bool Watches::has(CarId sender, Aim aim) const {
   return watches_.contains(sender) && watches_.at(sender).viewings.contains(aim);
 }
 
-Result<> Watches::join(CarId sender) {
+Result<> Watches::join(CarId sender, Aim aim) {
   if (watches_.contains(sender)) return {};
   if (watches_.size() == car::kWatchesMax) return fail("a car can watch at most {} others", car::kWatchesMax);
-  return car_.change().watch(sender, car_.now()).map([&] { watches_.try_emplace(sender); });
+  const wire::Wish wish = wish_for(aim == Aim::kCorner);
+  return car_.change().watch(sender, car_.now(), wish).map([&] { watches_[sender].joined = wish; });
 }
 
 void Watches::leave_if_unwanted(CarId sender) {
@@ -62,7 +66,7 @@ void Watches::leave_if_unwanted(CarId sender) {
 void Watches::prepare(std::optional<CarId> sender, std::function<void()> on_key_frame) {
   if (const std::optional<CarId> earlier = std::exchange(prepared_, std::nullopt))
     leave_if_unwanted(*earlier);
-  if (!sender || !join(*sender)) return;
+  if (!sender || !join(*sender, Aim::kCorner)) return;
   prepared_ = sender;
   on_key_frame_ = std::move(on_key_frame);
 }
@@ -76,7 +80,7 @@ void Watches::hand_over(CarId from, CarId to, Aim aim) {
 
 Result<> Watches::add(CarId sender, Aim aim, const std::shared_ptr<Outlet>& outlet, std::string meanwhile) {
   if (has(sender, aim)) return fail("car {} is already being watched", raw(sender));
-  if (Result<> joined = join(sender); !joined) return joined;
+  if (Result<> joined = join(sender, aim); !joined) return joined;
   const Notes notes{.lost_reason = meanwhile};
   watches_[sender].viewings.emplace(
       aim, Viewing{.outlet = outlet, .notes = notes, .meanwhile = std::move(meanwhile)});
@@ -205,8 +209,10 @@ void Watches::follow_offers() {
         sender == prepared_ || std::ranges::any_of(watch.viewings, [&found = watch](const auto& each) {
           return !found.unfit(each.second);
         });
-    if (wanted == watch.joined) continue;
-    watch.joined = wanted && car_.change().watch(sender, car_.now());
+    const wire::Wish wish = wish_for(sender == prepared_ || watch.viewings.contains(Aim::kCorner));
+    if (watch.joined == (wanted ? std::optional(wish) : std::nullopt)) continue;
+    watch.joined.reset();
+    if (wanted && car_.change().watch(sender, car_.now(), wish)) watch.joined = wish;
     if (!wanted) car_.change().unwatch(sender, car_.now());
   }
 }

@@ -75,12 +75,13 @@ class Watches {
 
     std::map<Aim, Viewing> viewings;
     std::optional<Codec> codec;
-    bool joined = true;  // The core watches. It does not while no screen could show the video.
+    // With which the core watches. It does not while no screen could show the video.
+    std::optional<wire::Wish> joined;
     Instant key_at = kLongAgo;
     bool placed = false;  // Its last offer had a position that this car believes.
   };
 
-  Result<> join(CarId sender);
+  Result<> join(CarId sender, Aim aim);
   void leave_if_unwanted(CarId sender);
   WatchStatus status_of(CarId sender, const Watch& watch, const Viewing& viewing) const;
   Instant review();
