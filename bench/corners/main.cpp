@@ -5,7 +5,7 @@
 #include <map>
 
 #include "base/parallel.h"
-#include "lab/streets/judge.h"
+#include "lab/streets/trials.h"
 #include "quantile.h"
 
 namespace {
@@ -19,6 +19,7 @@ struct Options {
   size_t threads = 8;
   std::string gnss;
   bool dead_ends = false;
+  bool no_approach = false;
   bool following = false;
   bool causes = false;
 };
@@ -33,10 +34,13 @@ auto judge_all(const Options& options, const Judge& judge) {
   return verdicts;
 }
 
-void report_corners(const Options& options, const Gnss& gnss) {
+void report_corners(const Options& options, size_t kind) {
+  const CornerSpec spec{.approach_enrolled = !options.no_approach, .gnss = kGnssKinds.at(kind), .corner_at_s = kDrawnCornerAt};
+  std::vector<Role> more;
+  if (options.dead_ends) more = {Role::kDeadEnd, Role::kRoadsideAtDeadEnd};
   const auto verdicts = judge_all(options, [&](uint64_t seed) {
-    const Drive drive = draw_corner(seed, gnss, options.dead_ends);
-    return std::tuple(seed, drive.layout, judge_corner(drive));
+    const Drive drive = draw_corner(seed, spec, more);
+    return std::tuple(seed, kLayoutNames[raw(drive.layout)], judge_corner(drive));
   });
   std::map<std::string, std::vector<uint64_t>> causes;
   std::array<int, 6> counts{};
@@ -54,16 +58,17 @@ void report_corners(const Options& options, const Gnss& gnss) {
     count(wrong, !verdict.wrong.empty(), fmt::format("wrong, {}", verdict.wrong));
     count(astray, verdict.astray_s > 1, "astray");
     count(broken, verdict.broken, "broken");
-    count(mislabelled, verdict.mislabelled, "mislabelled");
+    count(mislabelled, verdict.mislabelled_at != kNever, "mislabelled");
   }
   fmt::print("{:10} {} due, {:.1f}% in time; {} wrong, {} astray for over 1 s, {} broken, {} mislabelled\n",
-             gnss.name, due, 100.0 * in_time / std::max(due, 1), wrong, astray, broken, mislabelled);
+             kGnssNames[kind], due, 100.0 * in_time / std::max(due, 1), wrong, astray, broken, mislabelled);
   if (!options.causes) return;
   for (const auto& [cause, seeds] : causes)
     fmt::print("{:6} {}, as in seed {}\n", seeds.size(), cause, seeds.front());
 }
 
-void report_following(const Options& options, const Gnss& gnss, bool bend) {
+void report_following(const Options& options, size_t kind, bool bend) {
+  const Gnss& gnss = kGnssKinds.at(kind);
   const auto verdicts =
       judge_all(options, [&](uint64_t seed) { return judge_following(draw_following(seed, gnss, bend), 0); });
   std::vector<double> waits;
@@ -71,7 +76,7 @@ void report_following(const Options& options, const Gnss& gnss, bool bend) {
   for (const FollowingVerdict& each : verdicts) waits.push_back(each.picked_s.value_or(INFINITY));
   const auto quick = std::ranges::count_if(waits, [](double wait) { return wait <= 3.05; });
   fmt::print("{:10} {:8} picked within 3 s: {:.1f}%, median {:.1f} s, p95 {:.1f} s; {} wrong, {} dropped\n",
-             gnss.name, bend ? "bend" : "straight",
+             kGnssNames[kind], bend ? "bend" : "straight",
              100.0 * static_cast<double>(quick) / static_cast<double>(waits.size()), quantile(waits, 0.5),
              quantile(waits, 0.95), std::ranges::count(verdicts, true, &FollowingVerdict::wrong),
              std::ranges::count(verdicts, true, &FollowingVerdict::dropped));
@@ -89,15 +94,16 @@ int main(int argc, char** argv) try {
   app.add_option("--gnss", options.gnss, "Only this kind")
       ->check(CLI::IsMember({"corrected", "ordinary", "scattered", "rough"}));
   app.add_flag("--dead-ends", options.dead_ends,
-               "Give each drive a street that points at ours and ends short of it");
+               "Give each drive a car and a roadside camera on streets that end short of ours");
+  app.add_flag("--no-approach", options.no_approach, "Enrol roadside cameras without their approach");
   app.add_flag("--following", options.following, "Judge the car ahead, and not the corner");
   app.add_flag("--causes", options.causes, "List each kind of failure, with a seed");
   CLI11_PARSE(app, argc, argv);
-  for (const Gnss& gnss : kGnssKinds) {
-    if (!options.gnss.empty() && options.gnss != gnss.name) continue;
-    if (!options.following) report_corners(options, gnss);
+  for (size_t kind = 0; kind < kGnssKinds.size(); ++kind) {
+    if (!options.gnss.empty() && options.gnss != kGnssNames[kind]) continue;
+    if (!options.following) report_corners(options, kind);
     for (const bool bend : {false, true})
-      if (options.following) report_following(options, gnss, bend);
+      if (options.following) report_following(options, kind, bend);
   }
   return 0;
 } catch (const std::exception& error) {

@@ -28,9 +28,16 @@ struct Fix {
 
 // Where a roadside camera was surveyed to be.
 struct Mount {
+  // Where the road of the drivers that it serves ends or begins to bend, and the way in which they come.
+  struct Approach {
+    Position position;
+    double heading = 0;
+  };
+
   Position position;
   double heading = 0;
   std::optional<double> altitude;  // of the road that it looks along
+  std::optional<Approach> approach;
 };
 
 bool is_altitude(double metres);  // of any road

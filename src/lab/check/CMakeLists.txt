@@ -1,1 +1,1 @@
-sidelink_library(check sidelink_record)
+sidelink_library(check sidelink_record sidelink_streets)

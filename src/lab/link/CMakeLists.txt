@@ -1,1 +1,1 @@
-sidelink_library(link sidelink_scenario)
+sidelink_library(link sidelink_streets)

@@ -44,7 +44,8 @@ constexpr std::array kRecordNames{"source_started",
                                   "counts_lost",
                                   "kept_entry",
                                   "skipped",
-                                  "air"};
+                                  "air",
+ "scene", "picked"};
 
 template <typename Kind, size_t N>
 const char* pick(Kind kind, const std::array<const char*, N>& names) {
@@ -57,6 +58,8 @@ struct Describer {
     return value;
   }
 
+  static Json of(double value) { return value; }
+  static Json of(const std::string& text) { return text; }
   static Json of(Duration span) { return to_seconds(span); }
   static Json of(Instant at) { return at == kNever ? Json() : of(at.time_since_epoch()); }
   static Json of(CarTrouble trouble) { return name_of(trouble); }

@@ -8,6 +8,7 @@
 
 #include "lab/record/events.h"
 #include "lab/record/metered.h"
+#include "lab/record/scene.h"
 
 namespace sidelink::lab::record {
 
@@ -45,7 +46,7 @@ using ConvoyRecords =
     RecordSet<SourceStarted, Captured, Watching, Shown, Blanked, Moved, CarFault, LedgerAnswer, HeldEntry,
               DirectFrame, DirectMessage, DirectTotals, MeteredDatagram, SizeAsked, LegDelays, Scored,
               ClosedDay, LedgerVideo, Beacon, Claimed, Crowd, Narrowed, Refused, LedgerLegs, HeldVideo,
-              SaidThin, Places, CountsLost, KeptEntry, Skipped, Air>;
+              SaidThin, Places, CountsLost, KeptEntry, Skipped, Air, Scene, Picked>;
 using RunRecords = RecordSet<SiteFault, RelayFigures, HarnessLag, BlackoutOfOne, PowerCut, Remark>;
 
 }  // namespace sidelink::lab::record

@@ -114,6 +114,20 @@ void visit_cellular(auto& cellular, auto&& key) {
   key("drx_long_cycle_ms", cellular.drx_long_cycle_ms, Limits{10, 10240});
 }
 
+void visit_corner(auto& corner, auto&& key) {
+  key("degrees", corner.degrees, Limits{0, 135});
+  key("radius_m", corner.radius_m, Limits{0, 150});
+  key("speed_kmh", corner.speed_kmh, Limits{10, 100});
+  key("approach_enrolled", corner.approach_enrolled);
+  key("hidden_range_m", corner.hidden_range_m, Limits{1, 1000});
+  key("fixes_per_s", corner.gnss.fixes_per_s, Limits{1, 10});
+  key("scatter_m", corner.gnss.scatter_m, Limits{0, 50});
+  key("own_m", corner.gnss.own_m, Limits{0, 50});
+  key("shared_m", corner.gnss.shared_m, Limits{0, 50});
+  key("corner_at_s", corner.corner_at_s, Limits{5, 60});
+  key("every_s", corner.every_s, Limits{7, 120});
+}
+
 // `cars` and `sites` depend on other keys, and are not listed.
 void visit_group(auto& group, auto&& key) {
   key("count", group.count, Limits{0, kCarsMax});

@@ -1,4 +1,6 @@
 // Reads a scenario file, and refuses what is unknown or impossible.
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "base/frame.h"
@@ -15,6 +17,7 @@ constexpr double kClockStepMsMax = 2e12;  // reaches 1970
 
 constexpr int64_t kRepeatsMax = 1000;
 constexpr double kChannelMbpsMax = 27;
+constexpr size_t kCornerCamerasMax = 8;
 
 // A key that is absent leaves the value as it is: the default, or that of the table above.
 class KeyReader {
@@ -164,10 +167,53 @@ void check_channel(const TomlTable& table, const Group& group) {
   }
 }
 
+std::vector<Role> read_roles(const TomlTable& table, Layout layout) {
+  if (!table.has("cameras")) return {layout == Layout::kStraight ? Role::kDecoy : Role::kUseful, Role::kDecoy};
+  std::vector<Role> roles;
+  for (const std::string& name : table.texts("cameras")) {
+    const auto found = std::ranges::find(kRoleNames, name);
+    roles.push_back(static_cast<Role>(found - kRoleNames.begin()));
+    if (found == kRoleNames.end())
+      table.reject("cameras", fmt::format("'{}' is none of {}", name, fmt::join(kRoleNames, ", ")));
+    else if (!has_place_for(layout, roles.back()))
+      table.reject("cameras", fmt::format("the layout '{}' has no place for '{}'", kLayoutNames[raw(layout)], name));
+  }
+  if (roles.empty() || roles.size() > kCornerCamerasMax)
+    table.reject("cameras", fmt::format("must name from 1 to {}", kCornerCamerasMax));
+  return roles;
+}
+
+CornerSpec read_corner(const TomlTable& table) {
+  CornerSpec corner{static_cast<Layout>(table.choice("layout", 0, kLayoutNames))};
+  corner.cameras = read_roles(table, corner.layout);
+  corner.told = static_cast<Told>(table.choice("told", 0, kToldNames));
+  if (table.has("gnss")) corner.gnss = kGnssKinds.at(table.choice("gnss", 0, kGnssNames));
+  visit_corner(corner, KeyReader(table));
+  if (corner.degrees.high > 0 && corner.degrees.low < 45) table.reject("degrees", "must be from 45 to 135");
+  if (corner.radius_m.high > 0 && corner.radius_m.low < 7) table.reject("radius_m", "must be from 7 to 150");
+  if (10 % std::max(corner.gnss.fixes_per_s, 1U) != 0) table.reject("fixes_per_s", "must be 1, 2, 5 or 10");
+  if (corner.every_s < corner.corner_at_s + 2)
+    reject_any(table, {"every_s", "corner_at_s"}, "a drive must last until 2 s after its corner");
+  return corner;
+}
+
+// The cameras are a convoy's first cars, and always on. Its last car watches whichever it chooses.
+void seat_at_corner(const TomlTable& table, Group& group) {
+  group.corner = read_corner(table.table("corner"));
+  const auto cars = static_cast<uint32_t>(group.corner->cameras.size()) + 1;
+  if (table.has("cars") && group.cars != cars)
+    table.reject("cars", "at a corner, a convoy has one car more than `cameras`");
+  if (group.chain || group.session_s.high > 0 || group.join_s.high > 0 || group.road_spacing_m > 0)
+    reject_any(table, {"chain", "session_s", "join_s", "road_spacing_m"}, "does not go with a corner");
+  group.cars = cars;
+}
+
 Group read_group(const TomlTable& table, Group group, const CitySpec& city) {
   visit_group(group, KeyReader(table));
   group.cars = static_cast<uint32_t>(table.integer("cars", group.receivers + 1, 2, kConvoyCarsMax));
-  if (group.cars > group.receivers + 1 && !group.chain)
+  if (table.has("corner"))
+    seat_at_corner(table, group);
+  else if (group.cars > group.receivers + 1 && !group.chain)
     table.reject("cars", "more than receivers + 1 cars need chain = true");
   if (table.has("sites") && !table.is_text("sites")) {
     group.placement = Placement::kListed;

@@ -173,7 +173,7 @@ std::vector<Span> watch_spans(const ConvoyPlan& plan, uint32_t position, uint32_
 
 bool is_urgent(const Scenario& scenario, uint32_t convoy) {
   const ConvoyPlace place = find_convoy(scenario, convoy);
-  const double share = scenario.groups[place.group].urgent_share;
+  const double share = scenario.groups[place.group].corner ? 1 : scenario.groups[place.group].urgent_share;
   return std::ceil((place.rank + 1) * share) > std::ceil(place.rank * share);
 }
 
@@ -189,8 +189,9 @@ ConvoyPlan plan_convoy(const Scenario& scenario, uint32_t convoy) {
     car.clock.offset = from_ms(dice.of("offset")[position].within(group.clock_offset_ms));
     car.clock.drift_ppm = dice.of("drift")[position].within(group.clock_drift_ppm);
     const uint32_t behind = std::min(group.receivers, group.cars - 1 - position);
-    if (behind > 0 && (position == 0 || group.chain))
-      car.sessions = plan_sessions(scenario.duration(), group, dice.of("sessions")[position], behind);
+    if (behind > 0 && (position == 0 || group.chain || group.corner))
+      car.sessions =
+          plan_sessions(scenario.duration(), group, dice.of("sessions")[position], group.corner ? 0 : behind);
   }
   plan_handoffs(scenario, group, dice.of("handoffs"), plan.cars);
   for (const Event& event : scenario.events) {

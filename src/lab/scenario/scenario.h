@@ -11,6 +11,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "lab/scenario/corner.h"
 
 namespace sidelink::lab {
 
@@ -20,16 +21,6 @@ inline constexpr RunTime kEndOfTime = kNever.time_since_epoch();
 
 // No emulated hop is quicker. It lets the simulator's threads run this far ahead of each other.
 inline constexpr Duration kHopDelayMin = 100us;
-
-// A uniform draw.
-struct Range {
-  double low = 0;
-  double high = 0;
-
-  double at(double unit) const { return low + (high - low) * unit; }
-  double mean() const { return at(0.5); }
-  friend bool operator==(const Range&, const Range&) = default;
-};
 
 // A recorded step function that loops. Row i holds from times[i] to times[i + 1]; times[0] is zero.
 struct Trace {
@@ -229,7 +220,9 @@ struct Group {
   VideoSpec video;
   DirectSpec direct;
   CellularSpec cellular;
+  std::optional<CornerSpec> corner;  // Its last car then chooses among the others' cameras.
 
+  uint32_t reach() const { return corner ? cars - 1 : receivers; }  // of a radio, in cars each way
   bool stands() const { return channel > 0 && road_speed_kmh.high == 0; }
 };
 

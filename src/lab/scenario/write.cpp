@@ -27,6 +27,9 @@ class KeyWriter {
   void sites(const char* key, const std::vector<SiteId>& sites) const {
     list(key, sites, [](SiteId site) { return std::to_string(raw(site)); });
   }
+  void roles(const char* key, const std::vector<Role>& roles) const {
+    list(key, roles, [](Role role) { return toml_quoted(kRoleNames[raw(role)]); });
+  }
   void traces(const Traces& traces) const {
     if (!traces.empty())
       list("traces", traces, [](const auto& trace) { return toml_quoted(trace->file.string()); });
@@ -50,6 +53,13 @@ void write_group(const Group& group, const KeyWriter& key) {
     key.sites("sites", group.sites);
   } else {
     key.text("sites", kPlacementNames[raw(group.placement)]);
+  }
+  if (group.corner) {
+    key.heading("[convoys.corner]");
+    key.text("layout", kLayoutNames[raw(group.corner->layout)]);
+    key.roles("cameras", group.corner->cameras);
+    key.text("told", kToldNames[raw(group.corner->told)]);
+    visit_corner(*group.corner, key);
   }
   key.heading("[convoys.video]");
   visit_video(group.video, key);

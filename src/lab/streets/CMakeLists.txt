@@ -1,1 +1,1 @@
-sidelink_library(streets sidelink_car)
+sidelink_library(streets sidelink_car sidelink_record sidelink_scenario)

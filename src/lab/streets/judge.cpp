@@ -2,133 +2,110 @@
 
 #include <algorithm>
 
-#include "car/ahead/car_ahead.h"
-#include "car/corner/corner_view.h"
-
 namespace sidelink::lab {
 namespace {
+
+using record::Road;
+using record::Scene;
+using record::Step;
 
 constexpr double kRoadside = 9;   // metres from a road's middle
 constexpr double kHalfView = 33;  // degrees
 constexpr double kSight = 60;     // metres
 constexpr double kUseful = 40;    // metres along its road, from the corner or from the end of a bend
-constexpr double kLeadSeconds = 3;
-constexpr double kDueSeconds = 1.5;
-constexpr Duration kJoining = 300ms;
+constexpr Duration kDueFor = 1500ms;
+
+// Whether that holds of any point of the road that is so near, as seen from that place.
+bool any_point(const Road& road, const Offset& place, double near, const auto& holds) {
+  constexpr double kApart = 0.5;
+  for (size_t i = 0; i + 1 < road.size(); ++i) {
+    const Offset from = road[i].offset() - place;
+    const Offset leg = road[i + 1].offset() - road[i].offset();
+    const double length = std::sqrt(leg.along(leg));
+    const double foot = -from.along(leg) / length;
+    const int last = static_cast<int>(std::min(length, foot + near) / kApart);
+    for (int point = static_cast<int>(std::max(0.0, foot - near) / kApart); point <= last; ++point) {
+      const Offset apart = from + leg * (point * kApart / length);
+      if (apart.along(apart) <= near * near && holds(apart)) return true;
+    }
+  }
+  return false;
+}
 
 }  // namespace
 
-CornerJudge::CornerJudge(const Drive& drive) : drive_(drive), due_(drive.actors.size(), true) {
+CornerJudge::CornerJudge(const Scene& scene) : scene_(scene), due_(scene.tracks.size(), true) {
   due_[0] = false;
 }
 
-bool CornerJudge::is_on(const Path& road, size_t actor, double seconds) const {
-  const Actor& it = drive_.actors[actor];
-  return it.raised == 0 && road.distance_to(it.run.at(seconds).place) <= kRoadside;
+const Step& CornerJudge::step_of(size_t track, Instant at) const {
+  const std::vector<Step>& steps = scene_.tracks[track].steps;
+  return steps[std::min<size_t>((at - scene_.at + Scene::kStep / 2) / Scene::kStep, steps.size() - 1)];
 }
 
-bool CornerJudge::sees_next_road(size_t actor, double seconds) const {
-  const Spot camera = drive_.actors[actor].run.at(seconds);
-  const auto in_view = [&](const Spot& spot) {
-    const Offset apart = spot.place - camera.place;
-    return apart.along(apart) < kSight * kSight &&
-           std::abs(turn_between(camera.heading, heading_of(apart))) < kHalfView;
-  };
-  const auto is_under = [&](const Path& road) { return is_on(road, actor, seconds); };
-  return std::ranges::any_of(drive_.next_roads,
-                             [&](const Path& road) { return std::ranges::any_of(road.spots(), in_view); }) &&
-         (is_under(drive_.our_road) || std::ranges::any_of(drive_.next_roads, is_under));
+bool CornerJudge::is_on(std::span<const Road> roads, size_t track, Instant at) const {
+  return !scene_.tracks[track].raised && std::ranges::any_of(roads, [&](const Road& road) {
+    return any_point(road, step_of(track, at).place.offset(), kRoadside, [](const Offset&) { return true; });
+  });
+}
+
+bool CornerJudge::is_on_ours(size_t track, Instant at) const {
+  return is_on({&scene_.our_road, 1}, track, at) || is_on(scene_.next_roads, track, at);
+}
+
+bool CornerJudge::sees_next_road(size_t track, Instant at) const {
+  const Step& camera = step_of(track, at);
+  const Offset way = direction_of(camera.heading);
+  const double spread = std::tan(to_radians(kHalfView));
+  const auto in_view = [&](const Offset& apart) { return std::abs(apart.right_of(way)) < spread * apart.along(way); };
+  return is_on_ours(track, at) && std::ranges::any_of(scene_.next_roads, [&](const Road& road) {
+    return any_point(road, camera.place.offset(), kSight, in_view);
+  });
 }
 
 // It is on the next road and near the corner, it looks across our way, and it does not drive off down the arm
 // that we do not take.
-bool CornerJudge::is_useful(size_t actor, double seconds) const {
-  const Spot camera = drive_.actors[actor].run.at(seconds);
-  const Offset exit = drive_.actors[0].run.at(drive_.leaves_s).place;
-  const bool leaves = camera.place.along(direction_of(camera.heading)) > 0;
-  const bool other_arm = leaves && camera.place.east * static_cast<double>(drive_.turn) < 0;
-  return std::min(camera.place.length(), (camera.place - exit).length()) <= kUseful && !other_arm &&
-         std::abs(std::remainder(camera.heading, 180)) >= 45 && sees_next_road(actor, seconds) &&
-         std::ranges::any_of(drive_.next_roads,
-                             [&](const Path& road) { return is_on(road, actor, seconds); });
+bool CornerJudge::is_useful(size_t track, Instant at) const {
+  const Offset place = step_of(track, at).place.offset();
+  const double heading = step_of(track, at).heading;
+  const Offset exit = step_of(0, scene_.leaves).place.offset();
+  const bool other_arm = place.along(direction_of(heading)) > 0 && place.east * scene_.turn < 0;
+  return std::min(place.length(), (place - exit).length()) <= kUseful && !other_arm &&
+         std::abs(std::remainder(heading, 180)) >= 45 && sees_next_road(track, at) &&
+         is_on(scene_.next_roads, track, at);
 }
 
-void CornerJudge::see(const Replay& replay, std::optional<size_t> shown, double looks) {
-  const double seconds = replay.seconds();
-  const double left = drive_.enters_s - seconds;
-  const bool right = shown && sees_next_road(*shown, seconds);
-  if (left >= kLeadSeconds && left <= kLeadSeconds + kDueSeconds) {
-    for (size_t actor = 1; actor < due_.size(); ++actor)
-      due_[actor] = due_[actor] && replay.in_range(actor) && is_useful(actor, seconds);
+void CornerJudge::see(Instant at, std::optional<size_t> shown, bool looks_right) {
+  const Duration left = scene_.enters - at;
+  const bool right = shown && sees_next_road(*shown, at);
+  if (left >= kLead && left <= kLead + kDueFor) {
+    for (size_t track = 1; track < due_.size(); ++track)
+      due_[track] = due_[track] && step_of(track, at).in_range && is_useful(track, at);
     verdict_.in_time = right;
   }
-  if (left < kLeadSeconds && seconds < drive_.leaves_s - 1 && verdict_.in_time && !shown && last_shown_)
-    verdict_.broken |= is_useful(*last_shown_, seconds) && is_useful(*last_shown_, seconds + 1);
+  if (left < kLead && at < scene_.leaves - 1s && verdict_.in_time && !shown && last_shown_)
+    verdict_.broken |= is_useful(*last_shown_, at) && is_useful(*last_shown_, at + 1s);
   last_shown_ = shown;
-  astray_s_ = shown && !right ? astray_s_ + to_seconds(Replay::kStep) : 0;
+  astray_s_ = shown && !right ? astray_s_ + to_seconds(Scene::kStep) : 0;
   if (!shown) return;
-  const auto is_under = [&](const Path& road) { return is_on(road, *shown, seconds); };
-  const bool has_turned = std::abs(drive_.actors[0].run.at(seconds).heading) > 30;
-  if (has_turned && std::ranges::any_of(drive_.later_roads, is_under)) return;
-  if (!is_under(drive_.our_road) && std::ranges::none_of(drive_.next_roads, is_under))
-    verdict_.wrong = drive_.actors[*shown].role;
-  else
+  const bool has_turned = std::abs(step_of(0, at).heading) > 30;
+  if (has_turned && is_on(scene_.later_roads, *shown, at)) return;
+  if (is_on_ours(*shown, at)) {
     verdict_.astray_s = std::max(verdict_.astray_s, astray_s_);
-  const double truly = turn_between(0, drive_.actors[*shown].run.at(seconds).heading);
-  verdict_.mislabelled |= left > 0 && std::abs(std::remainder(truly, 180)) > 25 && truly * looks < 0;
+  } else if (verdict_.wrong.empty()) {
+    verdict_.wrong = scene_.tracks[*shown].role;
+    verdict_.wrong_at = at;
+  }
+  const double truly = turn_between(0, step_of(*shown, at).heading);
+  if (left > 0us && std::abs(std::remainder(truly, 180)) > 25 && (truly > 0) != looks_right)
+    verdict_.mislabelled_at = std::min(verdict_.mislabelled_at, at);
 }
 
 CornerVerdict CornerJudge::verdict() const {
   CornerVerdict verdict = verdict_;
   const auto due = std::ranges::find(due_, true);
   verdict.due = due != due_.end();
-  if (verdict.due) verdict.due_role = drive_.actors[due - due_.begin()].role;
-  return verdict;
-}
-
-CornerVerdict judge_corner(const Drive& drive) {
-  CornerJudge judge(drive);
-  car::CornerView view;
-  constexpr CarId kNobody{};
-  CarId shown = kNobody;
-  CarId joined = kNobody;
-  Instant joined_at;
-  std::string doubt;
-  for (Replay replay(drive); replay.step();) {
-    if (const std::optional<car::Intent> intent = drive.intent_at(replay.seconds()))
-      std::ignore = view.intend(*intent, replay.own_fixes(), replay.now());
-    view.update(replay.own_fixes(), replay.offers(), replay.now());
-    const CarId choice = view.choice().value_or(kNobody);
-    if (std::exchange(joined, choice) != choice) joined_at = replay.now();
-    if (replay.now() - joined_at >= kJoining) shown = joined;
-    const std::optional<car::Sighting> sighting = view.sighting(shown);
-    if (!sighting) shown = kNobody;
-    judge.see(replay, sighting ? std::optional<size_t>(raw(shown)) : std::nullopt,
-              sighting ? sighting->looks : 0);
-    if (replay.seconds() <= drive.enters_s - kLeadSeconds) doubt = explain(view.doubt());
-  }
-  CornerVerdict verdict = judge.verdict();
-  verdict.doubt = doubt.empty() ? "the stream was being joined" : doubt;
-  return verdict;
-}
-
-FollowingVerdict judge_following(const Drive& drive, double heard_from_s) {
-  constexpr CarId kLeader{1};
-  FollowingVerdict verdict;
-  car::CarAhead ahead;
-  std::optional<double> heard_s;
-  bool stayed_in_range = true;
-  for (Replay replay(drive, heard_from_s); replay.step();) {
-    ahead.update(replay.own_fixes(), replay.offers(), replay.now());
-    if (!heard_s && std::ranges::count(replay.offers(), kLeader, &car::HeardOffer::car) > 0)
-      heard_s = replay.seconds();
-    verdict.wrong |= ahead.choice().value_or(kLeader) != kLeader;
-    stayed_in_range = stayed_in_range && (!verdict.picked_s || replay.in_range(raw(kLeader)));
-    verdict.dropped |= stayed_in_range && verdict.picked_s && ahead.choice() != kLeader;
-
-    if (!verdict.picked_s && ahead.choice() == kLeader)
-      verdict.picked_s = replay.seconds() - heard_s.value_or(0);
-  }
+  if (verdict.due) verdict.due_role = scene_.tracks[due - due_.begin()].role;
   return verdict;
 }
 

@@ -11,8 +11,6 @@ constexpr Duration kOfferGap = 500ms;
 constexpr Duration kListedFor = 1500ms;
 constexpr Duration kFixAge = 100ms;
 constexpr double kOffersLost = 0.1;
-constexpr double kRangeInSight = 300;
-constexpr double kStreetWidth = 8;  // from its middle to the buildings
 constexpr double kLastsSeconds = 30;
 
 // With the rounding of an offer.
@@ -36,10 +34,10 @@ Replay::Replay(const Drive& drive, double heard_from_s)
     : drive_(drive),
       heard_from_s_(heard_from_s),
       draws_(mix(mix(drive.seed))),
-      shared_(draw_error(drive.gnss.shared)) {
+      shared_(draw_error(drive.gnss.shared_m)) {
   for (size_t actor = 0; actor < drive.actors.size(); ++actor) {
     Unit& unit = units_.emplace_back();
-    unit.lasting = draw_error(drive.gnss.own);
+    unit.lasting = draw_error(drive.gnss.own_m);
     unit.phase = kStep * static_cast<int>(draws_.between(0, 10));
   }
 }
@@ -49,12 +47,7 @@ Replay::Error Replay::draw_error(double metres) {
 }
 
 bool Replay::in_range(size_t actor) const {
-  const Spot us = drive_.actors[0].run.at(seconds());
-  const Offset apart = drive_.actors[actor].run.at(seconds()).place - us.place;
-  const double aside = std::abs(apart.right_of(direction_of(us.heading)));
-  const double along = std::abs(apart.along(direction_of(us.heading)));
-  return seconds() >= heard_from_s_ &&
-         aside + along < (aside < kStreetWidth ? kRangeInSight : drive_.range_hidden);
+  return seconds() >= heard_from_s_ && drive_.range_used(0, actor, seconds()) < 1;
 }
 
 void Replay::place(size_t actor) {
@@ -64,25 +57,20 @@ void Replay::place(size_t actor) {
   const double then = to_seconds(time_ - kFixAge);
   const Spot spot = it.run.at(then);
   const double altitude = drive_.altitude_of(it, then);
-  if (it.roadside) {
-    const car::Mount mount{drive_.position_of(spot.place),
-                           std::fmod(spot.heading + drive_.rotation + 720, 360),
-                           it.has_altitude ? std::optional(altitude) : std::nullopt};
-    return unit.fixes.stand_at(mount, now());
-  }
-  const double kept = std::exp(-to_seconds(gnss.gap) / kLastsSeconds);
-  const Error drift = draw_error(gnss.own * std::sqrt(1 - kept * kept));
+  if (it.roadside) return unit.fixes.stand_at(drive_.mount_of(it), now());
+  const double kept = std::exp(-1 / kLastsSeconds / gnss.fixes_per_s);
+  const Error drift = draw_error(gnss.own_m * std::sqrt(1 - kept * kept));
   unit.lasting = {unit.lasting.level * kept + drift.level, unit.lasting.up * kept + drift.up};
-  const Error scatter = draw_error(gnss.scatter);
+  const Error scatter = draw_error(gnss.scatter_m);
   const Position at = drive_.position_of(spot.place + shared_.level + unit.lasting.level + scatter.level);
   const Offset velocity =
       direction_of(spot.heading + drive_.rotation + 0.5 * draws_.normal()) * it.run.speed_at(then) +
-      Offset{draws_.normal(), draws_.normal()} * std::min(0.1, gnss.scatter / 2);
+      Offset{draws_.normal(), draws_.normal()} * std::min(0.1, gnss.scatter_m / 2);
   unit.new_fix = {.latitude = at.latitude,
                   .longitude = at.longitude,
                   .heading = velocity.length() < 0.5 ? 0 : heading_of(velocity),
                   .speed = velocity.length(),
-                  .accuracy = std::hypot(gnss.scatter, gnss.own, gnss.shared),
+                  .accuracy = std::hypot(gnss.scatter_m, gnss.own_m, gnss.shared_m),
                   .age = kFixAge,
                   .time = 12h + time_ - kFixAge,
                   .age_stated = true,
@@ -96,7 +84,7 @@ bool Replay::step() {
   for (size_t actor = 0; actor < units_.size(); ++actor) {
     Unit& unit = units_[actor];
     unit.new_fix.reset();
-    if ((time_ + unit.phase) % drive_.gnss.gap == 0us || drive_.actors[actor].roadside) place(actor);
+    if ((time_ + unit.phase) % (1000ms / drive_.gnss.fixes_per_s) == 0us || drive_.actors[actor].roadside) place(actor);
     if (actor == 0) continue;
     if ((time_ + 3 * unit.phase) % kOfferGap == 0us && unit.fixes.newest() && !draws_.chance(kOffersLost) &&
         in_range(actor)) {

@@ -10,7 +10,9 @@ namespace sidelink::lab {
 
 class Replay {
  public:
-  static constexpr Duration kStep = 100ms;
+  static constexpr Duration kStep = record::Scene::kStep;
+  // Every car has been driving for so long before zero, even one that then stands.
+  static constexpr Duration kRunUp = 25s;
 
   // No other car is heard before `heard_from_s`. Each actor's number is its place in the drive.
   explicit Replay(const Drive& drive, double heard_from_s = 0);
@@ -49,7 +51,7 @@ class Replay {
   Error shared_;
   std::vector<Unit> units_;
   std::vector<car::HeardOffer> offers_;
-  Duration time_ = -25s;  // Every car has been driving for a while, even one that then stands.
+  Duration time_ = -kRunUp;
 };
 
 }  // namespace sidelink::lab
