@@ -89,6 +89,12 @@ Result<> check_position(const Position& position) {
 
 Result<> check(const Mount& mount) {
   if (mount.position == Position{}) return fail("latitude and longitude are both 0, which is in the ocean");
+  if (const auto& approach = mount.approach) {
+    const Fix there{approach->position.latitude, approach->position.longitude, approach->heading};
+    if (const Result<> sound = check(there); !sound) return fail("the approach's {}", sound.error().message);
+    if (const double apart = offset_between(mount.position, approach->position).length(); apart > kOriginMax)
+      return fail("the approach must be within {} m of the camera, and is {:.0f} m from it", kOriginMax, apart);
+  }
   return check(Fix{.latitude = mount.position.latitude,
                    .longitude = mount.position.longitude,
                    .heading = mount.heading,
@@ -104,6 +110,8 @@ void Fixes::stand_at(const Mount& mount, Instant now) {
              .roadside = true,
              .altitude = mount.altitude,
              .altitude_error = kSurveyError};
+  if (mount.approach)
+    newest_->origin = {offset_between(mount.position, mount.approach->position), mount.approach->heading};
 }
 
 // The newest fix is compared with the line through the two before it.

@@ -8,15 +8,14 @@ namespace {
 
 constexpr double kMarkGap = 4;  // metres
 constexpr size_t kMarksMax = 64;
-constexpr double kOriginMax = 120;  // An offer has room for this many metres.
 
 constexpr double kTurnMin = 30;    // degrees
 constexpr double kTurnBegins = 6;  // and so many short of its whole angle
 
 // A street's grade is about this, and is a new one after so many metres.
-constexpr double kGrade = 0.03;
-constexpr double kGradeLasts = 150;
-constexpr double kDriftVariance = 0.01;  // of the altitudes' error, gained in each second
+constexpr double kGrade = 0.02;
+constexpr double kGradeLasts = 200;
+constexpr double kDriftVariance = 0.04;  // of the altitudes' error, gained in each second
 
 constexpr double kErrorMin = 0.3;
 constexpr int kScatterSamples = 20;
@@ -97,7 +96,7 @@ void RoadBehind::describe(Pose& pose, std::optional<double> altitude, double err
   if (height_) height_->advance(pose.speed * to_seconds(gap), to_seconds(gap));
   measure(*altitude, error_min, to_seconds(gap));
   pose.altitude = height_->metres;
-  pose.altitude_error = std::hypot(std::sqrt(height_->variance), kLastingShare * error_);
+  pose.altitude_error = std::hypot(std::sqrt(height_->variance), std::max(error_min, kLastingShare * error_));
   pose.grade = height_->grade;
 }
 

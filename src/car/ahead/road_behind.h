@@ -8,6 +8,8 @@
 
 namespace sidelink::car {
 
+inline constexpr double kOriginMax = 120;  // An offer has room for this many metres.
+
 class RoadBehind {
  public:
   // Adds all that to the pose of each fix. `error_min` is the least standard error that its altitude can

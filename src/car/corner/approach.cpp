@@ -20,7 +20,8 @@ constexpr double kMetresMax = 1000;
 
 // A map's line and a fix may be this many metres apart on one road.
 constexpr double kOffRouteMax = 15;
-constexpr double kJunctionMax = 24;  // from the way into a roundabout to its middle
+constexpr double kJunctionMax = 24;
+constexpr double kRoundaboutMiddle = 19;  // from where the way into it begins to bend
 constexpr double kRouteLookAhead = 250;
 constexpr double kRouteLegMax = 50'000;
 constexpr double kExitMin = 20;  // A shorter leg may be part of the bend.
@@ -94,6 +95,13 @@ void Approaches::read_route(Approach& approach) const {
     const bool turns_on = i + 2 < points.size() && leg.length() < kExitMin &&
                           turn_between(heading_of(leg), heading_of(points[i + 2] - points[i + 1])) * turn > 0;
     if (turns_on) continue;
+    const bool turns_back = i + 2 < points.size() && leg.length() < kExitMin && std::abs(turn) >= kTurnMin;
+    if (turns_back) {  // into a roundabout
+      approach.bend = kRoundaboutMiddle;
+      approach.corner = *bend_begins + approach.bend;
+      approach.length = *approach.corner + kJunctionMax;
+      return;
+    }
     if (std::abs(turn) >= kTurnMin && std::abs(turn) <= 180 - kTurnMin) {
       approach.turn = turn < 0 ? Turn::kLeft : Turn::kRight;
       approach.corner = points[i].north - (points[i].east - points[0].east) * leg.north / leg.east;
@@ -142,6 +150,10 @@ const Approach& Approaches::follow(const Pose& own, Instant now) {
         to_radians(std::max(0.0, swing - noise)) / std::max(kStraightMetres, metres_to(marks_.front())));
   approach_->us = approach_->place_of(here);
   approach_->turned = turn_between(approach_->heading, heading);
+  if (std::abs(approach_->turned) > 2 * kBendBegins) turned_at_ = here;
+  approach_->straight_for = turned_at_ ? offset_between(*turned_at_, here).length() : INFINITY;
+  top_speed_ = std::max(own.speed, top_speed_ - 0.02);
+  approach_->slowed = own.speed < top_speed_ - 0.5;
   return *approach_;
 }
 

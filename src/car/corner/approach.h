@@ -37,6 +37,8 @@ struct Approach {
   double heading_error = 0;
   double bending = 0;  // radians in a metre, either way
   Offset us;
+  double straight_for = 0;  // metres, since the last turn
+  bool slowed = false;
   double turned = 0;  // degrees to the right, since `from`
 
   std::optional<Turn> turn;
@@ -67,6 +69,8 @@ class Approaches {
   std::optional<Position> corner_;  // of a turn that was given with its distance
   std::deque<Mark> marks_;          // of the last few metres
   std::optional<Approach> approach_;
+  std::optional<Position> turned_at_;
+  double top_speed_ = 0;
 };
 
 }  // namespace sidelink::car

@@ -1,6 +1,7 @@
 #include "car/corner/corner_view.h"
 
 #include <algorithm>
+#include "car/corner/knob.h"
 
 namespace sidelink::car {
 namespace {
@@ -21,7 +22,7 @@ double cost_of(const Sighting& seen, const Approach& approach) {
   const bool looks_away = static_cast<double>(approach.turn.value_or(Turn::kStraight)) * seen.looks < 0;
   return std::abs(seen.to_corner) + (seen.roadside ? 0 : kCostOfMoving) +
          (looks_away ? kCostOfLookingAway : 0) +
-         kCostOfEachDegreeTowardUs * std::max(0.0, std::abs(seen.looks) - 90) +
+         kCostOfEachDegreeTowardUs * std::max({0.0, std::abs(seen.looks) - 90, 2 * (60 - std::abs(seen.looks))}) +
          kCostOfEachMetreToTheCorner *
              std::max(0.0, std::max(seen.corner, seen.camera.north) - seen.us.north - kClearlyBetter);
 }
@@ -35,13 +36,16 @@ CornerView::Doubt doubt_of(Misfit misfit) {
 }  // namespace
 
 void CornerView::look_at(Camera& camera, const Pose& own, const Approach& approach, Instant now) {
+  camera.top_speed = std::max(camera.pose.speed, camera.top_speed - 0.02);
+  const Past past{camera.chosen, camera.pose.speed < camera.top_speed - K(SLOWED,0.4), camera.doubted, camera.turning};
   const tl::expected<Sighting, Misfit> seen =
       agree_on_the_present(camera.pose, own)
-          ? sight(camera.pose, now - lead_of(camera.pose, own), own, approach, camera.chosen)
+          ? sight(camera.pose, now - lead_of(camera.pose, own), own, approach, past)
           : tl::unexpected(Misfit::kElsewhere);
   camera.sighting = seen ? std::optional(*seen) : std::nullopt;
   camera.sighted_since = seen ? std::min(camera.sighted_since, now) : kNever;
   camera.chosen = camera.chosen && seen;
+  camera.doubted = !seen && (seen.error() == Misfit::kRoughAltitude || (camera.doubted && seen.error() != Misfit::kElsewhere));
   if (!seen) doubt_ = std::max(doubt_, doubt_of(seen.error()));
 }
 
@@ -52,7 +56,7 @@ void CornerView::choose(const Approach& approach, Instant now) {
     const bool kept = car == choice_;
     const bool has_video = now >= camera.passed_over_until && (kept || !camera.full);
     doubt_ = Doubt::kSettling;
-    if (now - camera.sighted_since < kSettling) continue;
+    if (now - camera.sighted_since < from_ms(K(SETTLE,0))) continue;
     const double bonus = !has_video                        ? -kCostOfNoVideo
                          : !kept                           ? 0
                          : now - chosen_at_ < kChoiceLasts ? INFINITY
@@ -78,7 +82,10 @@ void CornerView::update(const Fixes& fixes, const std::vector<HeardOffer>& offer
   }
   for (const HeardOffer& offer : offers) {
     if (!offer.pose) continue;
-    cameras_[offer.car].pose = *offer.pose;
+    Camera& camera = cameras_[offer.car];
+    if (offer.pose->at - camera.pose.at > 400ms || !camera.pose.heading)
+      camera.turning = camera.pose.heading && offer.pose->heading && std::abs(turn_between(*camera.pose.heading, *offer.pose->heading)) > K(TURNING,5);
+    camera.pose = *offer.pose;
     cameras_[offer.car].full = offer.full;
   }
   std::erase_if(cameras_, [&](const auto& each) { return each.second.pose.expired(now); });

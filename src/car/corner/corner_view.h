@@ -43,6 +43,9 @@ class CornerView {
   struct Camera {
     Pose pose;
     bool full = false;
+    double top_speed = 0;  // lately
+    bool doubted = false;
+    bool turning = false;
     bool chosen = false;  // at this corner
     std::optional<Sighting> sighting;
     Instant sighted_since = kNever;

@@ -1,6 +1,7 @@
 #include "car/corner/sighting.h"
 
 #include <algorithm>
+#include "car/corner/knob.h"
 
 namespace sidelink::car {
 namespace {
@@ -44,14 +45,14 @@ constexpr double kGradeError = 0.02;
 
 enum class Level : uint8_t { kSame, kOther, kUnclear, kNotGiven };
 
-Level compare_levels(const Pose& camera, const Pose& own, const Sighting& seen) {
+Level compare_levels(const Pose& camera, const Pose& own, const Sighting& seen, bool likely = false, bool again = false) {
   if (!camera.altitude || !own.altitude) return Level::kNotGiven;
   const double ours = std::max(0.0, seen.corner - seen.us.north);
   const double step =
       std::abs(*camera.altitude + camera.grade * seen.to_corner - *own.altitude - own.grade * ours);
   const double error =
-      std::hypot(camera.altitude_error, own.altitude_error, kGradeError * std::hypot(ours, seen.to_corner));
-  if (step <= std::min(kStepMax, kBridge - kSure * error)) return Level::kSame;
+      std::hypot(camera.altitude_error, own.altitude_error, K(GE,0.0175) * std::hypot(ours, seen.to_corner));
+  if (step + (again ? K(AGAIN,0.8) : 0) <= (likely ? std::min(K(STEP2,3.6), kBridge - K(SURE2,1.6) * error) : std::min(K(STEP,2.4), kBridge - K(SURE,2.85) * error))) return Level::kSame;
   return step > std::max(kBridge - 1, kSure * error) ? Level::kOther : Level::kUnclear;
 }
 
@@ -66,6 +67,11 @@ Way trace_back(const Pose& camera, const Sighting& seen, const Approach& approac
   if (!camera.origin) return {};
   const Offset origin = approach.place_of(moved(camera.position(), camera.origin->offset));
   const double was = turn_between(approach.heading, camera.origin->heading);
+  if (seen.roadside) {
+    const bool ours = std::abs(std::remainder(was, 180)) <= kAngleKept && std::abs(origin.east) <= std::min(K(RS,9), 17 - 2.5 * error);
+    if (!ours) return {.ends_short = true};
+    return {.reaches_ours = true, .bend = std::clamp(seen.corner - origin.north, 0.0, kBendMax)};
+  }
   const double angle = turn_between(was, seen.looks);
   const double side = seen.looks < 0 ? -1 : 1;
   if (std::abs(angle) < kAngleKept) return {.reaches_ours = side * origin.east < kOurRoad};
@@ -98,7 +104,7 @@ bool is_before_us(const Sighting& seen, const Approach& approach) {
   const double angle = to_radians(std::min(std::abs(seen.turned), 90.0));
   const double radius = std::abs(seen.us.east) / (1 - std::cos(angle));
   const double beyond = std::abs(seen.us.east) * std::abs(std::tan(to_radians(90 - std::abs(seen.looks))));
-  return left > -kAtCorner - beyond && left < kAtCorner + radius * (1 - std::sin(angle));
+  return left > -kAtCorner - beyond && left < kAtCorner + K(RAD,1.5) * radius * (1 - std::sin(angle));
 }
 
 // It sees neither the corner nor the arm that we take.
@@ -115,32 +121,34 @@ double look_ahead(const Pose& own, double seconds) {
 }
 
 tl::expected<Sighting, Misfit> prove(const Sighting& seen, const Pose& camera, const Pose& own,
-                                     const Approach& approach) {
+                                     const Approach& approach, double age, Past past) {
   const double error = std::hypot(camera.accuracy, own.accuracy, approach.error_at(seen.corner));
   const Way way = trace_back(camera, seen, approach, error);
   const bool stated = approach.corner && std::abs(*approach.corner - seen.corner) <= kSameCorner;
   const bool on_our_exit =
       stated && static_cast<double>(approach.turn.value_or(Turn::kStraight)) * seen.camera.east > 0 &&
       std::abs(seen.to_corner) - approach.bend <= kExitMax;
+  const bool at_junction = !seen.roadside && (past.slowed || past.turning || camera.speed < 1);
+  const bool signals = approach.turn.value_or(Turn::kStraight) != Turn::kStraight && !approach.corner;
   const bool known = stated || way.bend;
   const bool behind = (seen.camera - seen.us).along(direction_of(seen.turned)) < 0;
   // In a turn, our line may be only a part of a roundabout.
-  if (std::abs(seen.turned) >= kAngleKept ? behind || !known : behind && seen.corner < seen.us.north)
+  if (std::abs(seen.turned) >= K(TURNED,8) || approach.straight_for < K(STR,15) ? behind || !known : behind && seen.corner < seen.us.north)
     return tl::unexpected(Misfit::kElsewhere);
   const double bend = std::max(way.bend.value_or(0), stated ? approach.bend : 0);
-  const double seconds = known || seen.roadside ? kLookAheadSecondsKnown : kLookAheadSeconds;
-  if (seen.corner - bend - seen.us.north > look_ahead(own, seconds) ||
-      std::abs(seen.to_corner) - bend > kSightMax)
+  const double ahead = known || seen.roadside ? look_ahead(own, kLookAheadSecondsKnown) : at_junction || (camera.speed < K(SLOW,7.5) && seen.to_corner > 10 && !approach.slowed) || (seen.to_corner > K(FAR,99) && !approach.slowed) ? K(JM,28) + K(JS,3.6) * own.speed : std::max(K(LMIN,20), K(LM,12) + (approach.slowed ? std::min(K(LS,3.5), own.speed / 4) : K(LS,3.5)) * own.speed);
+  if (seen.corner - bend - seen.us.north > ahead || std::abs(seen.to_corner) - bend > kSightMax)
     return tl::unexpected(Misfit::kElsewhere);
 
-  const Level level = compare_levels(camera, own, seen);
+  const Level level = compare_levels(camera, own, seen, at_junction || (signals && K(SIG,1)), past.doubted);
   if (level == Level::kOther) return tl::unexpected(Misfit::kOtherLevel);
-  const double coming_max = seen.roadside ? kRoadsideMax : kAtCorner + kComingSeconds * camera.speed;
+  const double stops_at = past.turning ? seen.to_corner + camera.speed * age - K(TCRED,1) : seen.to_corner + camera.speed * (age * K(AGE,1) - camera.speed / (2 * K(BRAKE,2)));
   const bool connected =
-      seen.to_corner >= 0 ? seen.to_corner <= coming_max
+      seen.roadside && camera.origin ? way.reaches_ours :
+      seen.to_corner >= 0 ? stops_at <= (seen.roadside ? K(RMAX,26) : signals ? K(STOP2,30) : K(STOP,16))
                           : way.reaches_ours || (!way.ends_short &&
                                                  -seen.to_corner <= (seen.roadside ? kAtCorner : kOurRoad));
-  if ((!connected && !on_our_exit) || (!known && error > kNextStreet / 2))
+  if ((!connected && !on_our_exit && !(stated && K(STATED,1) && seen.to_corner >= 0 && seen.to_corner - bend <= kExitMax)) || (!known && error > kNextStreet / 2))
     return tl::unexpected(Misfit::kUnconnected);
   // A roadside camera with no altitude was enrolled as having no road over or under it.
   if (known || level == Level::kSame || (seen.roadside && !camera.altitude)) return seen;
@@ -150,7 +158,8 @@ tl::expected<Sighting, Misfit> prove(const Sighting& seen, const Pose& camera, c
 }  // namespace
 
 tl::expected<Sighting, Misfit> sight(const Pose& camera, Instant when, const Pose& own,
-                                     const Approach& approach, bool shown) {
+                                     const Approach& approach, Past past) {
+  const bool shown = past.shown;
   const tl::unexpected elsewhere(Misfit::kElsewhere);
   if (!camera.heading) return elsewhere;
   Sighting seen{.camera = approach.place_of(camera.position_at(when)),
@@ -165,7 +174,7 @@ tl::expected<Sighting, Misfit> sight(const Pose& camera, Instant when, const Pos
   seen.to_corner = -seen.camera.east / way.east;
   seen.corner = seen.camera.north + seen.to_corner * way.north;
   if (!is_before_us(seen, approach) || leaves_the_other_way(seen, approach)) return elsewhere;
-  if (!shown) return prove(seen, camera, own, approach);
+  if (!shown) return prove(seen, camera, own, approach, to_seconds(when - camera.at), past);
   if (compare_levels(camera, own, seen) == Level::kOther) return tl::unexpected(Misfit::kOtherLevel);
   if (std::abs(seen.to_corner) > kSightKept ||
       seen.corner - seen.us.north > kSightKept + look_ahead(own, kLookAheadSecondsKnown))

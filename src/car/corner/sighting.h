@@ -30,8 +30,16 @@ enum class Misfit : uint8_t {
   kRoughAltitude,
 };
 
-// The camera's pose is moved on to `when`. One that is `shown` has proved its street, and gets more room.
+// What earlier offers have shown of a camera.
+struct Past {
+  bool shown = false;   // It has proved its street, and gets more room.
+  bool slowed = false;  // lately
+  bool doubted = false;
+  bool turning = false;
+};
+
+// The camera's pose is moved on to `when`.
 tl::expected<Sighting, Misfit> sight(const Pose& camera, Instant when, const Pose& own,
-                                     const Approach& approach, bool shown);
+                                     const Approach& approach, Past past);
 
 }  // namespace sidelink::car

@@ -273,6 +273,7 @@ class Planner {
     }
     const Offset beside{draws_.sign() * draws_.between(18, 60), -draws_.between(100, 160)};
     const double heading = beside.east < 0 ? 90 : -90;
+    drive_.later_roads.push_back(street_through(beside, 0));
     if (role == kRoadsideAtDeadEnd)
       return roadside(role, street_through(beside, heading).at(kArm - draws_.between(5, 25)), {beside - Offset{0, 8}, 0}, 0, false);
     const Path way = turning_at(beside, heading, draws_.sign() * 90, 9);
