@@ -15,26 +15,31 @@ struct Options {
   std::vector<double> at;
   std::optional<double> heading;
   std::optional<double> altitude;
+  std::vector<double> approach;
 };
 
 // A roadside camera has a car's keys, and a config file that says where it stands.
 Result<std::string> roadside_table(const Options& options, size_t ids) {
   if (options.role != "camera") {
-    if (!options.at.empty() || options.heading || options.altitude)
-      return fail("--at, --heading and --altitude are for a camera");
+    if (!options.at.empty() || options.heading || options.altitude || !options.approach.empty())
+      return fail("--at, --heading, --approach and --altitude are for a camera");
     return "";
   }
   if (ids != 1) return fail("enrol one camera at a time, since each has its own place");
   if (options.at.empty() || !options.heading || options.radio.empty())
     return fail("a camera needs --at LATITUDE,LONGITUDE, --heading and --radio");
-  const car::Mount mount{{options.at[0], options.at[1]}, *options.heading, options.altitude};
+  car::Mount mount{{options.at[0], options.at[1]}, *options.heading, options.altitude};
+  const std::vector<double>& approach = options.approach;
+  if (!approach.empty()) mount.approach = {{approach[0], approach[1]}, approach[2]};
   return check(mount).map([&] {
     return fmt::format(
-        "[roadside]\nlatitude = {}\nlongitude = {}\nheading = {}\n{}", mount.position.latitude,
+        "[roadside]\nlatitude = {}\nlongitude = {}\nheading = {}\n{}{}", mount.position.latitude,
         mount.position.longitude, mount.heading,
         mount.altitude
             ? fmt::format("altitude = {}\n", *mount.altitude)
-            : "# altitude = 12  # of the road. Give it if another road passes over or under it nearby\n");
+            : "# altitude = 12  # of the road. Give it if another road passes over or under it nearby\n",
+        mount.approach ? fmt::format("approach = [{}]\n", fmt::join(approach, ", "))
+                       : "# approach = [latitude, longitude, heading]  # of the drivers, as they come to the corner\n");
   });
 }
 
@@ -84,6 +89,9 @@ Action define(CLI::App& app) {
       ->delimiter(',')
       ->expected(2);
   app.add_option("--heading", options->heading, "The way that it looks, in degrees clockwise from north");
+  app.add_option("--approach", options->approach, "Where drivers come to its corner, and the way that they drive: LATITUDE,LONGITUDE,HEADING")
+      ->delimiter(',')
+      ->expected(3);
   app.add_option("--altitude", options->altitude, "That of its road, in metres above the sea");
   add_fleet_option(app, options->folder);
   add_days_option(app, options->days);

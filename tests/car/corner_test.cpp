@@ -1,13 +1,13 @@
 // Blind corners: drives that are laid out one by one, and drawn ones. We come from the south, to (0, 0).
 #include <gtest/gtest.h>
 
-#include "lab/streets/judge.h"
+#include "lab/streets/trials.h"
 #include "support/known_bug.h"
 
 namespace sidelink::lab {
 namespace {
 
-constexpr Gnss kExact{"exact", 200ms};
+constexpr Gnss kExact{5, 0, 0, 0};
 
 Path north_to_corner(double short_by) { return Path({{0, -400}, 0}).straight(400 - short_by); }
 Path bend(double radius) { return north_to_corner(radius).turn(90, radius).straight(400); }
@@ -40,7 +40,7 @@ CornerVerdict with(Drive drive, const Actor& camera) {
 void expect_shown(const CornerVerdict& verdict) {
   EXPECT_TRUE(verdict.in_time) << verdict.doubt;
   EXPECT_FALSE(verdict.broken);
-  EXPECT_FALSE(verdict.mislabelled);
+  EXPECT_EQ(verdict.mislabelled_at, kNever);
 }
 
 TEST(Corners, ACarOnTheCrossStreetIsShown) {
@@ -66,17 +66,49 @@ TEST(Corners, NorIsOneThatHasTurnedOffAParallelStreet) {
 TEST(Corners, AStreetBehindTheHousesIsNotShownIfWeHaveSaidWhereWeTurn) {
   Drive drive = on(bend(8), 392, westward(0));
   drive.turn = car::Turn::kRight;
-  for (const Drive::Told told : {Drive::Told::kRoute, Drive::Told::kTurnAndMetres}) {
+  for (const Told told : {Told::kRoute, Told::kTurnAndMetres}) {
     drive.told = told;
     EXPECT_EQ(with(drive, {"behind", lab::Run(westward(30), 10).passing(392, 21)}).wrong, "");
   }
 }
 
-// Its fixes are those of a car at the second of two crossings.
-TEST(KnownBugOfCorners, AStreetBehindTheHousesAtWhichOursEndsIsNotShown) {
+TEST(Corners, NorIsItIfWeHaveNot) {
+  for (const double passes : {18, 19, 20, 21, 22})
+    EXPECT_EQ(with(on(bend(8), 392, westward(0)), {"behind", lab::Run(westward(25), 10).passing(392, passes)}).wrong, "");
+}
+
+TEST(Corners, ACarWhoseStreetEndsAtAParallelOneIsNotShownAsItComesTowardUs) {
+  for (const double aside : {20, 30, 50}) {
+    const Path way = Path({{400, -100}, 270}).straight(391 - aside).turn(-90, 9).straight(400);
+    for (const double speed : {6, 10, 14})
+      EXPECT_EQ(with(at_crossing(), {"dead end", lab::Run(way, speed).passing(391 - aside, 9)}).wrong, "") << aside;
+  }
+}
+
+// Until we brake, its fixes and ours are those at the second of two crossings.
+TEST(KnownBugOfCorners, ACarThatWaitsOnAStreetJustBehindTheHousesAtWhichOursEndsIsNotShown) {
   const CornerVerdict verdict =
-      with(on(bend(8), 392, westward(0)), {"behind", lab::Run(westward(25), 10).passing(392, 19)});
+      with(on(bend(8), 392, westward(0)), {"behind", lab::Run(westward(25), 10, 392).passing(392, 10)});
   known_bug([&] { EXPECT_EQ(verdict.wrong, ""); });
+}
+
+TEST(Corners, ARoadsideCameraFarRoundABendIsShownOnlyToTheDriversOfItsApproach) {
+  Actor camera{"roadside", lab::Run(bend(30), 10, 430).passing(430, -100), 0, true, false};
+  EXPECT_FALSE(with(at_bend(), camera).in_time);
+  camera.approach = {{0, -30}, 0};
+  expect_shown(with(at_bend(), camera));
+
+  Actor near{"roadside", lab::Run(westward(0), 10, 380).passing(380, -100), 0, true, false};
+  expect_shown(with(at_crossing(), near));
+  near.approach = {{18, -8}, 0};
+  EXPECT_FALSE(with(at_crossing(), near).in_time);
+}
+
+TEST(Corners, HardlyAnyDrawnDriveShowsAStreetThatEndsShortOfOurs) {
+  int wrong = 0;
+  for (uint64_t seed = 1; seed <= 200; ++seed)
+    wrong += !judge_corner(draw_corner(seed, {.cameras = {Role::kDeadEnd, Role::kRoadsideAtDeadEnd}, .corner_at_s = kDrawnCornerAt})).wrong.empty();
+  EXPECT_LE(wrong, 2);
 }
 
 // The benchmark has the rates. These bounds only catch a rule that has broken.
@@ -85,14 +117,14 @@ TEST(Corners, MostDrawnDrivesAreShownInTimeAndHardlyAnyWrongly) {
   int in_time = 0;
   int wrong = 0;
   for (uint64_t seed = 1; seed <= 400; ++seed) {
-    const CornerVerdict verdict = judge_corner(draw_corner(seed, kGnssKinds[seed % 2]));
+    const CornerVerdict verdict = judge_corner(draw_corner(seed, {.gnss = kGnssKinds[seed % 2], .corner_at_s = kDrawnCornerAt}));
     due += verdict.due;
     in_time += verdict.due && verdict.in_time;
     wrong += !verdict.wrong.empty();
-    EXPECT_FALSE(verdict.mislabelled) << seed;
+    EXPECT_EQ(verdict.mislabelled_at, kNever) << seed;
   }
   EXPECT_GT(due, 200);
-  EXPECT_GT(in_time, 0.88 * due);
+  EXPECT_GT(in_time, 0.93 * due);
   EXPECT_LE(wrong, 2);
 }
 

@@ -151,9 +151,10 @@ const Approach& Approaches::follow(const Pose& own, Instant now) {
   approach_->us = approach_->place_of(here);
   approach_->turned = turn_between(approach_->heading, heading);
   if (std::abs(approach_->turned) > 2 * kBendBegins) turned_at_ = here;
-  approach_->straight_for = turned_at_ ? offset_between(*turned_at_, here).length() : INFINITY;
-  top_speed_ = std::max(own.speed, top_speed_ - 0.02);
-  approach_->slowed = own.speed < top_speed_ - 0.5;
+  approach_->winding = std::abs(approach_->turned) >= kBendBegins ||
+                       (turned_at_ && offset_between(*turned_at_, here).length() < kExitMin);
+  manner_.see(own);
+  approach_->slowed = manner_.slowed();
   return *approach_;
 }
 

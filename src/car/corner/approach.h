@@ -7,6 +7,7 @@
 
 #include "base/pose.h"
 #include "base/result.h"
+#include "car/corner/manner.h"
 
 namespace sidelink::car {
 
@@ -37,9 +38,9 @@ struct Approach {
   double heading_error = 0;
   double bending = 0;  // radians in a metre, either way
   Offset us;
-  double straight_for = 0;  // metres, since the last turn
-  bool slowed = false;
   double turned = 0;  // degrees to the right, since `from`
+  bool winding = false;  // The car turns, or has just turned, so its line may be a part of a roundabout.
+  bool slowed = false;
 
   std::optional<Turn> turn;
   std::optional<double> corner;  // where the car's software says that roads meet
@@ -70,7 +71,7 @@ class Approaches {
   std::deque<Mark> marks_;          // of the last few metres
   std::optional<Approach> approach_;
   std::optional<Position> turned_at_;
-  double top_speed_ = 0;
+  Manner manner_;
 };
 
 }  // namespace sidelink::car

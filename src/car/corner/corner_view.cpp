@@ -1,12 +1,10 @@
 #include "car/corner/corner_view.h"
 
 #include <algorithm>
-#include "car/corner/knob.h"
 
 namespace sidelink::car {
 namespace {
 
-constexpr Duration kSettling = 300ms;
 constexpr Duration kChoiceLasts = 2s;  // at least, so that the driver can take it in
 constexpr Duration kPassedOverFor = 5s;
 
@@ -15,14 +13,16 @@ constexpr double kClearlyBetter = 20;
 constexpr double kCostOfMoving = 15;  // A roadside camera stays where it is.
 constexpr double kCostOfNoVideo = 1000;
 constexpr double kCostOfLookingAway = 25;
-constexpr double kCostOfEachDegreeTowardUs = 1;
+constexpr double kCostOfEachDegreeAskew = 1;
 constexpr double kCostOfEachMetreToTheCorner = 2;
 
 double cost_of(const Sighting& seen, const Approach& approach) {
   const bool looks_away = static_cast<double>(approach.turn.value_or(Turn::kStraight)) * seen.looks < 0;
+  // One that faces us is about to leave, and one that looks nearly our way sees little that we do not.
+  const double askew = std::max({0.0, std::abs(seen.looks) - 90, 2 * (60 - std::abs(seen.looks))});
   return std::abs(seen.to_corner) + (seen.roadside ? 0 : kCostOfMoving) +
          (looks_away ? kCostOfLookingAway : 0) +
-         kCostOfEachDegreeTowardUs * std::max({0.0, std::abs(seen.looks) - 90, 2 * (60 - std::abs(seen.looks))}) +
+         kCostOfEachDegreeAskew * askew +
          kCostOfEachMetreToTheCorner *
              std::max(0.0, std::max(seen.corner, seen.camera.north) - seen.us.north - kClearlyBetter);
 }
@@ -36,17 +36,15 @@ CornerView::Doubt doubt_of(Misfit misfit) {
 }  // namespace
 
 void CornerView::look_at(Camera& camera, const Pose& own, const Approach& approach, Instant now) {
-  camera.top_speed = std::max(camera.pose.speed, camera.top_speed - 0.02);
-  const Past past{camera.chosen, camera.pose.speed < camera.top_speed - K(SLOWED,0.4), camera.doubted, camera.turning};
   const tl::expected<Sighting, Misfit> seen =
       agree_on_the_present(camera.pose, own)
-          ? sight(camera.pose, now - lead_of(camera.pose, own), own, approach, past)
+          ? sight(camera, now - lead_of(camera.pose, own), own, approach)
           : tl::unexpected(Misfit::kElsewhere);
   camera.sighting = seen ? std::optional(*seen) : std::nullopt;
-  camera.sighted_since = seen ? std::min(camera.sighted_since, now) : kNever;
-  camera.chosen = camera.chosen && seen;
-  camera.doubted = !seen && (seen.error() == Misfit::kRoughAltitude || (camera.doubted && seen.error() != Misfit::kElsewhere));
-  if (!seen) doubt_ = std::max(doubt_, doubt_of(seen.error()));
+  if (seen) return;
+  camera.shown = false;
+  camera.doubted = seen.error() == Misfit::kRoughAltitude || (camera.doubted && seen.error() != Misfit::kElsewhere);
+  doubt_ = std::max(doubt_, doubt_of(seen.error()));
 }
 
 void CornerView::choose(const Approach& approach, Instant now) {
@@ -55,8 +53,6 @@ void CornerView::choose(const Approach& approach, Instant now) {
     if (!camera.sighting) continue;
     const bool kept = car == choice_;
     const bool has_video = now >= camera.passed_over_until && (kept || !camera.full);
-    doubt_ = Doubt::kSettling;
-    if (now - camera.sighted_since < from_ms(K(SETTLE,0))) continue;
     const double bonus = !has_video                        ? -kCostOfNoVideo
                          : !kept                           ? 0
                          : now - chosen_at_ < kChoiceLasts ? INFINITY
@@ -67,7 +63,7 @@ void CornerView::choose(const Approach& approach, Instant now) {
   const std::optional<CarId> next = best ? std::optional(best->second) : std::nullopt;
   if (std::exchange(choice_, next) != next) chosen_at_ = now;
   if (!next) return;
-  cameras_.at(*next).chosen = true;
+  cameras_.at(*next).shown = true;
   doubt_ = Doubt::kNone;
 }
 
@@ -83,10 +79,8 @@ void CornerView::update(const Fixes& fixes, const std::vector<HeardOffer>& offer
   for (const HeardOffer& offer : offers) {
     if (!offer.pose) continue;
     Camera& camera = cameras_[offer.car];
-    if (offer.pose->at - camera.pose.at > 400ms || !camera.pose.heading)
-      camera.turning = camera.pose.heading && offer.pose->heading && std::abs(turn_between(*camera.pose.heading, *offer.pose->heading)) > K(TURNING,5);
-    camera.pose = *offer.pose;
-    cameras_[offer.car].full = offer.full;
+    camera.manner.see(camera.pose = *offer.pose);
+    camera.full = offer.full;
   }
   std::erase_if(cameras_, [&](const auto& each) { return each.second.pose.expired(now); });
   const Approach& approach = approaches_.follow(*own, now);
@@ -104,7 +98,7 @@ void CornerView::pass_over(CarId car, Instant now) {
 
 std::optional<Sighting> CornerView::sighting(CarId car) const {
   const auto found = cameras_.find(car);
-  return found != cameras_.end() && found->second.chosen ? found->second.sighting : std::nullopt;
+  return found != cameras_.end() && found->second.shown ? found->second.sighting : std::nullopt;
 }
 
 std::string_view explain(CornerView::Doubt doubt) {
@@ -116,9 +110,7 @@ std::string_view explain(CornerView::Doubt doubt) {
       "the only camera that looks across our way is over or under it",
       "a camera looks across our way, but nothing shows that its street meets ours",
       "a camera looks across our way, but could be on a bridge: give both cars' altitudes, or the route",
-      "a camera looks across our way, but the altitudes are too rough to rule out a bridge",
-
-      "a camera has just been found"}
+      "a camera looks across our way, but the altitudes are too rough to rule out a bridge"}
       .at(static_cast<size_t>(doubt));
 }
 

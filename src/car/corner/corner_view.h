@@ -21,8 +21,6 @@ class CornerView {
     kUnconnected,
     kNoAltitude,
     kRoughAltitude,
-
-    kSettling
   };
 
   Result<> intend(Intent intent, const Fixes& fixes, Instant now) {
@@ -40,15 +38,9 @@ class CornerView {
   Doubt doubt() const { return doubt_; }  // why there is no choice
 
  private:
-  struct Camera {
-    Pose pose;
+  struct Camera : Candidate {
     bool full = false;
-    double top_speed = 0;  // lately
-    bool doubted = false;
-    bool turning = false;
-    bool chosen = false;  // at this corner
     std::optional<Sighting> sighting;
-    Instant sighted_since = kNever;
     Instant passed_over_until = kLongAgo;
   };
 

@@ -1,7 +1,6 @@
 #include "car/corner/sighting.h"
 
 #include <algorithm>
-#include "car/corner/knob.h"
 
 namespace sidelink::car {
 namespace {
@@ -13,19 +12,27 @@ constexpr double kAngleKept = 25;
 constexpr double kFacingMax = 135;
 constexpr double kFacingKept = 142;
 
-// A corner is ours from so many seconds before it, and so many metres. The further that we look, the likelier
-// it is that our road ends or turns first. So only a corner that is known to be one gets the longer time.
-constexpr double kLookAheadSeconds = 5.5;
-constexpr double kLookAheadSecondsKnown = 6.5;
-constexpr double kLookAheadMetres = 14;
-constexpr double kLookAheadMin = 25;
+// A corner is ours from so many metres and seconds before it. The further that we look, the likelier it is that
+// our road ends or turns first, so a corner that nothing vouches for is taken up only just in time.
+struct LookAhead {
+  double metres;
+  double seconds;
+};
+constexpr LookAhead kKnown{14, 6.5};
+constexpr LookAhead kWide{28, 3.6};  // A roundabout or a bend begins well before its middle.
+constexpr LookAhead kUnknown{12, 3.5};
+constexpr double kLookAheadMin = 22;
 constexpr double kPassedBy = 10;
 
-// A camera within this many metres of our line is at the corner. One that comes toward it must get there in a
-// few seconds, or it may be waiting at another street.
+// A car that comes toward our line may be on a street that ends short of it. That is ruled out once it is too near
+// and too fast to stop, or to turn off, further than so many metres from us.
+constexpr double kStopsWithin = 16;
+constexpr double kStopsWithinIfWeSignal = 30;
+constexpr double kBraking = 2;  // metres a second, each second
+constexpr double kComingMetres = 10;
+constexpr double kComingSeconds = 1.8;
 constexpr double kAtCorner = 18;
-constexpr double kComingSeconds = 4.5;
-constexpr double kRoadsideMax = 40;
+constexpr double kRoadsideMax = 26;  // for one that was enrolled with no approach
 constexpr double kExitMax = 45;  // along the road that we have said we take
 constexpr double kSightMax = 70;
 constexpr double kSightKept = 150;
@@ -33,30 +40,42 @@ constexpr double kSightKept = 150;
 // Lanes of our road are within the first, and the next street is beyond the second.
 constexpr double kOurRoad = 5;
 constexpr double kNextStreet = 14;
+constexpr double kServedRoad = 9;
 constexpr double kSameCorner = 10;
 constexpr double kBendSeenMin = 45;  // An origin may be this many degrees into its bend.
 constexpr double kBendMax = 100;     // metres from where it begins to its corner
 
 // One road crosses over another at least this much higher.
 constexpr double kBridge = 6;
-constexpr double kStepMax = 2.5;
+constexpr double kGradeError = 0.0175;
+
+// Two roads are level if the step between them is at most so many metres, and so many standard errors short of a
+// bridge. A camera that has failed this once must pass by a margin, or every bridge would pass in the end.
+struct Levelness {
+  double step;
+  double errors;
+};
+constexpr Levelness kOnOpenRoad{2.6, 2.6};
+constexpr Levelness kAtLikelyJunction{3.6, 1.6};
+constexpr double kMarginAfterDoubt = 1;
 constexpr double kSure = 3;  // standard errors
-constexpr double kGradeError = 0.02;
 
 enum class Level : uint8_t { kSame, kOther, kUnclear, kNotGiven };
 
-Level compare_levels(const Pose& camera, const Pose& own, const Sighting& seen, bool likely = false, bool again = false) {
+Level compare_levels(const Candidate& candidate, const Pose& own, const Sighting& seen, Levelness level) {
+  const Pose& camera = candidate.pose;
   if (!camera.altitude || !own.altitude) return Level::kNotGiven;
   const double ours = std::max(0.0, seen.corner - seen.us.north);
   const double step =
       std::abs(*camera.altitude + camera.grade * seen.to_corner - *own.altitude - own.grade * ours);
   const double error =
-      std::hypot(camera.altitude_error, own.altitude_error, K(GE,0.0175) * std::hypot(ours, seen.to_corner));
-  if (step + (again ? K(AGAIN,0.8) : 0) <= (likely ? std::min(K(STEP2,3.6), kBridge - K(SURE2,1.6) * error) : std::min(K(STEP,2.4), kBridge - K(SURE,2.85) * error))) return Level::kSame;
+      std::hypot(camera.altitude_error, own.altitude_error, kGradeError * std::hypot(ours, seen.to_corner));
+  if (step + (candidate.doubted ? kMarginAfterDoubt : 0) <= std::min(level.step, kBridge - level.errors * error))
+    return Level::kSame;
   return step > std::max(kBridge - 1, kSure * error) ? Level::kOther : Level::kUnclear;
 }
 
-// What a car's origin shows.
+// What a car's origin shows, or a roadside camera's approach.
 struct Way {
   bool reaches_ours = false;
   bool ends_short = false;     // It turned into its street between there and our line.
@@ -68,8 +87,9 @@ Way trace_back(const Pose& camera, const Sighting& seen, const Approach& approac
   const Offset origin = approach.place_of(moved(camera.position(), camera.origin->offset));
   const double was = turn_between(approach.heading, camera.origin->heading);
   if (seen.roadside) {
-    const bool ours = std::abs(std::remainder(was, 180)) <= kAngleKept && std::abs(origin.east) <= std::min(K(RS,9), 17 - 2.5 * error);
-    if (!ours) return {.ends_short = true};
+    // Its point is in the middle of the road, and so a lane further from the next street than a car is.
+    const double reach = std::min(kServedRoad, kNextStreet + 3 - 2.5 * error);
+    if (std::abs(std::remainder(was, 180)) > kAngleKept || std::abs(origin.east) > reach) return {};
     return {.reaches_ours = true, .bend = std::clamp(seen.corner - origin.north, 0.0, kBendMax)};
   }
   const double angle = turn_between(was, seen.looks);
@@ -102,9 +122,10 @@ bool is_before_us(const Sighting& seen, const Approach& approach) {
   if (std::abs(seen.turned) < kAngleKept)
     return std::max(left, seen.camera.north - seen.us.north) > -kPassedBy;
   const double angle = to_radians(std::min(std::abs(seen.turned), 90.0));
-  const double radius = std::abs(seen.us.east) / (1 - std::cos(angle));
+  // Our heading lags our place by up to a fix, so the bend may be wider than the two make it.
+  const double radius = 1.5 * std::abs(seen.us.east) / (1 - std::cos(angle));
   const double beyond = std::abs(seen.us.east) * std::abs(std::tan(to_radians(90 - std::abs(seen.looks))));
-  return left > -kAtCorner - beyond && left < kAtCorner + K(RAD,1.5) * radius * (1 - std::sin(angle));
+  return left > -kAtCorner - beyond && left < kAtCorner + radius * (1 - std::sin(angle));
 }
 
 // It sees neither the corner nor the arm that we take.
@@ -116,39 +137,60 @@ bool leaves_the_other_way(const Sighting& seen, const Approach& approach) {
   return ours * seen.looks < 0 && seen.to_corner < -kOurRoad;
 }
 
-double look_ahead(const Pose& own, double seconds) {
-  return std::max(kLookAheadMin, kLookAheadMetres + seconds * own.speed);
+double look_ahead(const Pose& own, LookAhead by) {
+  return std::max(kLookAheadMin, by.metres + by.seconds * own.speed);
 }
 
-tl::expected<Sighting, Misfit> prove(const Sighting& seen, const Pose& camera, const Pose& own,
-                                     const Approach& approach, double age, Past past) {
+bool we_signal(const Approach& approach) {
+  return approach.turn.value_or(Turn::kStraight) != Turn::kStraight && !approach.corner;
+}
+
+bool is_at_a_junction(const Candidate& candidate) {
+  return !candidate.pose.roadside &&
+         (candidate.manner.slowed() || candidate.manner.turning() || candidate.pose.speed < 1);
+}
+
+LookAhead look_ahead_for(const Candidate& candidate, const Sighting& seen, const Pose& own, const Approach& approach) {
+  if (seen.roadside) return kKnown;
+  if (is_at_a_junction(candidate)) return kWide;
+  // We slow for our own corner, and what lies beyond where we could stop is another street.
+  if (approach.slowed) return {kUnknown.metres, std::min(kUnknown.seconds, own.speed / (2 * kBraking))};
+  return seen.to_corner > std::max(kComingMetres, kComingSeconds * candidate.pose.speed) ? kWide : kUnknown;
+}
+
+bool reaches_our_line(const Candidate& candidate, Instant when, const Sighting& seen, const Way& way, const Approach& approach) {
+  const Pose& camera = candidate.pose;
+  if (seen.roadside && camera.origin) return way.reaches_ours;
+  if (seen.to_corner < 0)
+    return way.reaches_ours || (!way.ends_short && -seen.to_corner <= (seen.roadside ? kAtCorner : kOurRoad));
+  if (seen.roadside) return seen.to_corner <= kRoadsideMax;
+  // It may have begun to brake just after its fix. One that is turning may come no nearer at all.
+  const double at_fix = seen.to_corner + camera.speed * to_seconds(when - camera.at);
+  const double comes_on = candidate.manner.turning() ? 1 : camera.speed * camera.speed / (2 * kBraking);
+  return at_fix - comes_on <= (we_signal(approach) ? kStopsWithinIfWeSignal : kStopsWithin);
+}
+
+tl::expected<Sighting, Misfit> prove(const Candidate& candidate, Instant when, const Sighting& seen, const Pose& own,
+                                     const Approach& approach) {
+  const Pose& camera = candidate.pose;
   const double error = std::hypot(camera.accuracy, own.accuracy, approach.error_at(seen.corner));
   const Way way = trace_back(camera, seen, approach, error);
   const bool stated = approach.corner && std::abs(*approach.corner - seen.corner) <= kSameCorner;
-  const bool on_our_exit =
-      stated && static_cast<double>(approach.turn.value_or(Turn::kStraight)) * seen.camera.east > 0 &&
-      std::abs(seen.to_corner) - approach.bend <= kExitMax;
-  const bool at_junction = !seen.roadside && (past.slowed || past.turning || camera.speed < 1);
-  const bool signals = approach.turn.value_or(Turn::kStraight) != Turn::kStraight && !approach.corner;
   const bool known = stated || way.bend;
   const bool behind = (seen.camera - seen.us).along(direction_of(seen.turned)) < 0;
-  // In a turn, our line may be only a part of a roundabout.
-  if (std::abs(seen.turned) >= K(TURNED,8) || approach.straight_for < K(STR,15) ? behind || !known : behind && seen.corner < seen.us.north)
+  if (approach.winding ? behind || !known : behind && seen.corner < seen.us.north)
     return tl::unexpected(Misfit::kElsewhere);
   const double bend = std::max(way.bend.value_or(0), stated ? approach.bend : 0);
-  const double ahead = known || seen.roadside ? look_ahead(own, kLookAheadSecondsKnown) : at_junction || (camera.speed < K(SLOW,7.5) && seen.to_corner > 10 && !approach.slowed) || (seen.to_corner > K(FAR,99) && !approach.slowed) ? K(JM,28) + K(JS,3.6) * own.speed : std::max(K(LMIN,20), K(LM,12) + (approach.slowed ? std::min(K(LS,3.5), own.speed / 4) : K(LS,3.5)) * own.speed);
-  if (seen.corner - bend - seen.us.north > ahead || std::abs(seen.to_corner) - bend > kSightMax)
+  const LookAhead ahead = known ? kKnown : look_ahead_for(candidate, seen, own, approach);
+  if (seen.corner - bend - seen.us.north > look_ahead(own, ahead) || std::abs(seen.to_corner) - bend > kSightMax)
     return tl::unexpected(Misfit::kElsewhere);
 
-  const Level level = compare_levels(camera, own, seen, at_junction || (signals && K(SIG,1)), past.doubted);
+  const bool likely = is_at_a_junction(candidate) || we_signal(approach);
+  const Level level = compare_levels(candidate, own, seen, likely ? kAtLikelyJunction : kOnOpenRoad);
   if (level == Level::kOther) return tl::unexpected(Misfit::kOtherLevel);
-  const double stops_at = past.turning ? seen.to_corner + camera.speed * age - K(TCRED,1) : seen.to_corner + camera.speed * (age * K(AGE,1) - camera.speed / (2 * K(BRAKE,2)));
-  const bool connected =
-      seen.roadside && camera.origin ? way.reaches_ours :
-      seen.to_corner >= 0 ? stops_at <= (seen.roadside ? K(RMAX,26) : signals ? K(STOP2,30) : K(STOP,16))
-                          : way.reaches_ours || (!way.ends_short &&
-                                                 -seen.to_corner <= (seen.roadside ? kAtCorner : kOurRoad));
-  if ((!connected && !on_our_exit && !(stated && K(STATED,1) && seen.to_corner >= 0 && seen.to_corner - bend <= kExitMax)) || (!known && error > kNextStreet / 2))
+  const bool on_our_exit = static_cast<double>(approach.turn.value_or(Turn::kStraight)) * seen.camera.east > 0;
+  const bool at_stated = stated && (on_our_exit || seen.to_corner >= 0) && std::abs(seen.to_corner) - bend <= kExitMax;
+  if ((!at_stated && !reaches_our_line(candidate, when, seen, way, approach)) || (!known && error > kNextStreet / 2))
     return tl::unexpected(Misfit::kUnconnected);
   // A roadside camera with no altitude was enrolled as having no road over or under it.
   if (known || level == Level::kSame || (seen.roadside && !camera.altitude)) return seen;
@@ -157,10 +199,11 @@ tl::expected<Sighting, Misfit> prove(const Sighting& seen, const Pose& camera, c
 
 }  // namespace
 
-tl::expected<Sighting, Misfit> sight(const Pose& camera, Instant when, const Pose& own,
-                                     const Approach& approach, Past past) {
-  const bool shown = past.shown;
+tl::expected<Sighting, Misfit> sight(const Candidate& candidate, Instant when, const Pose& own,
+                                     const Approach& approach) {
   const tl::unexpected elsewhere(Misfit::kElsewhere);
+  const Pose& camera = candidate.pose;
+  const bool shown = candidate.shown;
   if (!camera.heading) return elsewhere;
   Sighting seen{.camera = approach.place_of(camera.position_at(when)),
                 .looks = turn_between(approach.heading, *camera.heading),
@@ -174,10 +217,10 @@ tl::expected<Sighting, Misfit> sight(const Pose& camera, Instant when, const Pos
   seen.to_corner = -seen.camera.east / way.east;
   seen.corner = seen.camera.north + seen.to_corner * way.north;
   if (!is_before_us(seen, approach) || leaves_the_other_way(seen, approach)) return elsewhere;
-  if (!shown) return prove(seen, camera, own, approach, to_seconds(when - camera.at), past);
-  if (compare_levels(camera, own, seen) == Level::kOther) return tl::unexpected(Misfit::kOtherLevel);
+  if (!shown) return prove(candidate, when, seen, own, approach);
+  if (compare_levels(candidate, own, seen, kOnOpenRoad) == Level::kOther) return tl::unexpected(Misfit::kOtherLevel);
   if (std::abs(seen.to_corner) > kSightKept ||
-      seen.corner - seen.us.north > kSightKept + look_ahead(own, kLookAheadSecondsKnown))
+      seen.corner - seen.us.north > kSightKept + look_ahead(own, kKnown))
     return elsewhere;
   return seen;
 }

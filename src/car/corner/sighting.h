@@ -30,16 +30,16 @@ enum class Misfit : uint8_t {
   kRoughAltitude,
 };
 
-// What earlier offers have shown of a camera.
-struct Past {
-  bool shown = false;   // It has proved its street, and gets more room.
-  bool slowed = false;  // lately
-  bool doubted = false;
-  bool turning = false;
+// A camera's newest pose, and what its earlier ones have shown.
+struct Candidate {
+  Pose pose;
+  Manner manner;
+  bool shown = false;    // It has proved its street, and gets more room.
+  bool doubted = false;  // Its altitude could have been a bridge's.
 };
 
 // The camera's pose is moved on to `when`.
-tl::expected<Sighting, Misfit> sight(const Pose& camera, Instant when, const Pose& own,
-                                     const Approach& approach, Past past);
+tl::expected<Sighting, Misfit> sight(const Candidate& candidate, Instant when, const Pose& own,
+                                     const Approach& approach);
 
 }  // namespace sidelink::car

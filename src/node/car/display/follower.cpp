@@ -5,12 +5,6 @@
 #include "node/car/display/notes.h"
 
 namespace sidelink::node {
-namespace {
-
-// A camera that gives no picture for this long makes way for another at the same corner.
-constexpr Duration kPatience = 800ms;
-
-}  // namespace
 
 Follower::Follower(CarProcess& car, Scout& scout, Watches& watches, Aim aim, std::shared_ptr<Outlet> outlet)
     : car_(car), scout_(scout), watches_(watches), aim_(aim), outlet_(std::move(outlet)), status_{screen_} {
@@ -59,19 +53,13 @@ FollowerStatus Follower::at_corner(CarId car) const {
   return {screen_, car, "", std::max(0.0, seen.corner - seen.us.north), {}, {.corner = seen}};
 }
 
-// The camera that is shown stays until a better one has given a picture.
 FollowerStatus Follower::choose_corner() {
   car::CornerView& corner = scout_.corner;
-  const Instant now = car_.now();
   const std::optional<CarId> best = corner.choice();
-  const bool usable = best && can_label(*best);
-  const bool shows = status_.car && !outlet_->view.lost() && corner.sighting(*status_.car);
-  // A camera that is being joined stays so if the one that is shown goes first.
-  prepare(usable && best != status_.car && (shows || best == prepared_) ? best : std::nullopt);
-  if (!prepared_ && (shows || best != status_.car)) awaited_since_ = now;
-  if (best && (!usable || now - awaited_since_ > kPatience)) corner.pass_over(*best, now);
-  if (shows && best) return at_corner(*status_.car);
-  if (usable) return at_corner(*best);
+  const std::optional<CarId> shown =
+      switch_.look(corner, {status_.car, !outlet_->view.lost(), best && can_label(*best)}, car_.now());
+  prepare(switch_.awaited());
+  if (shown) return at_corner(*shown);
   if (!best) return nobody(explain(corner.doubt()), notes_for(corner.doubt()));
   return nobody(fmt::format("car {} sees round the corner, but its video is passed through and cannot be "
                             "labelled: it needs reencode = true",
@@ -80,13 +68,11 @@ FollowerStatus Follower::choose_corner() {
 }
 
 void Follower::prepare(std::optional<CarId> car) {
-  if (car == prepared_) return;
-  awaited_since_ = car_.now();
-  watches_.prepare(prepared_ = car, [this] { take_over(); });
+  if (car != prepared_) watches_.prepare(prepared_ = car, [this] { take_over(); });
 }
 
 void Follower::take_over() {
-  if (!prepared_ || !status_.car || prepared_ == status_.car || !scout_.corner.sighting(*prepared_)) return;
+  if (!prepared_ || !status_.car || !switch_.take_over(scout_.corner, status_.car, car_.now())) return;
   const FollowerStatus next = at_corner(*prepared_);
   watches_.hand_over(*status_.car, *prepared_, aim_);
   note(next);
@@ -96,7 +82,7 @@ void Follower::take_over() {
 void Follower::look() {
   FollowerStatus next = aim_ == Aim::kCorner ? choose_corner() : choose_ahead();
   if (next.car != status_.car) {
-    const Notes looking = aim_ == Aim::kCorner ? notes_for(car::CornerView::Doubt::kSettling)
+    const Notes looking = aim_ == Aim::kCorner ? notes_for(car::CornerView::Doubt::kNoCamera)
                                                : notes_for(car::CarAhead::Doubt::kSettling);
     if (status_.car) watches_.remove(*status_.car, aim_, next.car ? looking : next.notes);
     if (const Result<> added =

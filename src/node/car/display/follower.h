@@ -2,6 +2,7 @@
 // loop.
 #pragma once
 
+#include "car/corner/camera_switch.h"
 #include "node/car/display/scout.h"
 #include "node/car/display/watches.h"
 
@@ -43,8 +44,8 @@ class Follower {
   std::shared_ptr<Outlet> outlet_;
   const Screen* screen_ = outlet_->screen.get();
   FollowerStatus status_;
-  std::optional<CarId> prepared_;  // a better camera, whose first picture is awaited
-  Instant awaited_since_;          // a picture of that, or else of the one that is shown
+  car::CameraSwitch switch_;
+  std::optional<CarId> prepared_;  // as the watches were last told
 };
 
 }  // namespace sidelink::node
