@@ -1,4 +1,6 @@
 // `sidelink enrol`: keys for more cars, roadside cameras, operators or readers. Relays need not be told.
+#include <fmt/format.h>
+
 #include "car/ahead/fixes.h"
 #include "cli/member_templates.h"
 #include "fleet/enrolment.h"

@@ -129,12 +129,24 @@ struct ChannelSums {
   SIDELINK_FIELDS(served_while_waiting, neighbours_over_own, yields)
 };
 
+struct CornerSums {
+  uint64_t drives = 0;
+  uint64_t due = 0;
+  uint64_t picked_in_time = 0;
+  uint64_t shown_in_time = 0;
+  uint64_t wrong = 0;
+  ExactHistogram joins;
+  ExactHistogram changes;
+  SIDELINK_FIELDS(drives, due, picked_in_time, shown_in_time, wrong, joins, changes)
+};
+
 struct GroupSums {
   FrameSums frames;
   CellularSums cellular;
   DirectSums direct;
   ChannelSums channel;
-  SIDELINK_FIELDS(frames, cellular, direct, channel)
+  CornerSums corners;
+  SIDELINK_FIELDS(frames, cellular, direct, channel, corners)
 };
 
 struct LedgerSums {

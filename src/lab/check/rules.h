@@ -19,6 +19,8 @@ inline constexpr Rule kShownTwice{"frames", "shown_twice"};
 inline constexpr Rule kOutOfOrder{"frames", "out_of_order"};
 inline constexpr Rule kUndecodable{"frames", "undecodable"};
 inline constexpr Rule kNotBlanked{"frames", "not_blanked"};
+inline constexpr Rule kWrongCorner{"frames", "wrong_corner"};
+inline constexpr Rule kCornerMislabelled{"frames", "corner_mislabelled"};
 
 inline constexpr Rule kSentTwice{"once", "sent_twice"};
 inline constexpr Rule kGrantedTwice{"once", "granted_twice"};
@@ -75,6 +77,7 @@ inline constexpr Rule kCapWins{"failover", "cap_wins"};
 inline constexpr Rule kClockInDoubt{"failover", "clock_in_doubt"};
 
 void check_frames(const Convoy& convoy, Findings& findings);
+void check_corners(const Convoy& convoy, Findings& findings);
 void check_resends(const Convoy& convoy, Findings& findings);
 void check_once(const Convoy& convoy, Findings& findings);
 void check_late_sent(const Convoy& convoy, const SiteFaults& faults, Findings& findings);

@@ -168,11 +168,25 @@ Json describe_channel(const GroupSums& group) {
           {"yields", channel.yields}};
 }
 
+Json describe(const CornerSums& corners) {
+  if (corners.drives == 0) return {};
+  return {{"drives", corners.drives},
+          {"due", corners.due},
+          {"picked_in_time", corners.picked_in_time},
+          {"shown_in_time", corners.shown_in_time},
+          {"wrong", corners.wrong},
+          {"first_ms_p95", corners.joins.quantile_ms(0.95)},
+          {"changes", corners.changes.total()},
+          {"change_gap_ms_p50", corners.changes.quantile_ms(0.5)},
+          {"change_gap_ms_p95", corners.changes.quantile_ms(0.95)}};
+}
+
 Json describe(const GroupSums& group) {
   return {{"frames", describe(group.frames)},
           {"video", describe_video(group.cellular)},
           {"cellular", describe(group.cellular, group.frames.rescued)},
           {"direct", describe(group.direct)},
+          {"corners", describe(group.corners)},
           {"channel", describe_channel(group)}};
 }
 
@@ -286,6 +300,7 @@ Json summarise(const record::RunInfo& run, const Findings& findings) {
           {"video", describe_video(all.cellular)},
           {"cellular", describe(all.cellular, all.frames.rescued)},
           {"direct", describe(all.direct)},
+          {"corners", describe(all.corners)},
           {"ledger", describe(findings.ledger)},
           {"failover_ms_max", findings.failover.times.max_ms.value},
           {"failovers", describe(findings.failover)},

@@ -72,6 +72,7 @@ FaultSpan describe(const SiteFault& fault, const RunRecords& records, size_t sit
 
 void survey_convoy(const Convoy& convoy, const SiteFaults& faults, Findings& findings) {
   check_frames(convoy, findings);
+  check_corners(convoy, findings);
   check_once(convoy, findings);
   check_late_sent(convoy, faults, findings);
   check_hopeless(convoy, findings);

@@ -130,6 +130,12 @@ std::string write_verdict(const Json& summary) {
     out += list_cases(summary["set_aside"], promise, "Set aside, as the promise allows,");
   }
   out += describe_outcome(summary["frames"]) + "\n" + list_reasons(summary["frames"]);
+  if (const Json corners = summary.value("corners", Json()); !corners.is_null())
+    out += fmt::format(
+        "A view round a corner was due in {} of {}. Its camera was picked 3 s before the corner in {}, and was on "
+        "the screen then in {}. A camera on another road was shown in {}.\n",
+        count(corners["due"]), counted(corners["drives"], "drive"), count(corners["picked_in_time"]),
+        count(corners["shown_in_time"]), count(corners["wrong"]));
   if (const double lag = number(summary["harness_lag_ms_p99"]); lag > kHarnessLagMsMax)
     out +=
         fmt::format("This machine was too small for the run: the emulator was often {:.1f} ms late.\n", lag);

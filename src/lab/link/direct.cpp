@@ -4,6 +4,7 @@
 
 #include "base/frame.h"
 #include "lab/link/nr_pool.h"
+#include "lab/streets/laps.h"
 
 namespace sidelink::lab {
 namespace {
@@ -26,7 +27,7 @@ Duration airtime_of(const DirectSpec& spec, size_t datagram_bytes) {
 }
 
 DirectConditions::DirectConditions(const Scenario& scenario, const ConvoyPlan& plan)
-    : plan_(&plan), range_(scenario.groups[plan.group].receivers) {
+    : plan_(&plan), range_(scenario.groups[plan.group].reach()) {
   const DirectSpec& spec = scenario.groups[plan.group].direct;
   const auto cause = [&](Dice dice, double of_fades, double of_bursts) {
     if (!spec.traces.empty()) of_fades = of_bursts = 0;
@@ -60,6 +61,7 @@ DirectConditions::DirectConditions(const Scenario& scenario, const ConvoyPlan& p
   for (const Event& event : scenario.events) {
     if (event.fault == Fault::kBlackout) add_blackout(event);
   }
+  if (scenario.groups[plan.group].corner) laps_ = std::make_shared<Laps>(scenario, plan.index);
 }
 
 void DirectConditions::add_blackout(const Event& event) {
@@ -71,7 +73,7 @@ DirectConditions::Link& DirectConditions::link(uint32_t a, uint32_t b) {
 }
 
 double DirectConditions::blackout_level(uint32_t a, uint32_t b, RunTime time) const {
-  double level = 0;
+  double level = laps_ ? laps_->hidden_share(a, b, time) : 0;
   for (const Event* event : blackouts_) {
     if (!event->covers(time) || (event->car != 0 && event->car != a && event->car != b)) continue;
     if (event->names(plan_->cars[a].site_at(time)) || event->names(plan_->cars[b].site_at(time)))
@@ -127,7 +129,7 @@ DirectChannel::DirectChannel(const Scenario& scenario, const ConvoyPlan& plan)
     : spec_(&scenario.groups[plan.group].direct),
       conditions_(scenario, plan),
       dice_(Dice(scenario.seed).of("channel")[plan.index]),
-      range_(scenario.groups[plan.group].receivers),
+      range_(scenario.groups[plan.group].reach()),
       radio_free_(plan.cars.size()),
       arrival_last_(plan.cars.size() * (2 * range_ + 1)) {}
 

@@ -3,6 +3,7 @@
 // outlive these.
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "lab/link/timeline.h"
@@ -16,6 +17,8 @@ Duration airtime_of(const DirectSpec& spec, size_t datagram_bytes);
 
 // Whether a car drops a datagram that would wait this long for its radio.
 bool waits_too_long(const DirectSpec& spec, Duration wait);
+
+class Laps;
 
 class DirectConditions {
  public:
@@ -50,6 +53,7 @@ class DirectConditions {
   std::vector<Cause> at_car_;  // empty unless bursts strike receivers
   std::vector<Link> links_;
   std::vector<const Event*> blackouts_;
+  std::shared_ptr<Laps> laps_;  // at a corner, whose buildings are as a blackout
 };
 
 // Adds what depends on the traffic: each radio's queue, order, and crowding.

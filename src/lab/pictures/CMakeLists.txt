@@ -1,1 +1,1 @@
-sidelink_library(pictures sidelink_media)
+sidelink_library(pictures sidelink_media sidelink_streets)

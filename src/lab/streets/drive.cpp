@@ -5,7 +5,6 @@ namespace {
 
 constexpr double kHillsApart = 300;
 constexpr double kRangeInSight = 300;
-constexpr double kStreetWidth = 8;  // from its middle to the buildings
 
 record::Road road_of(const Path& path) {
   record::Road road;

@@ -50,6 +50,7 @@ class Planner {
       while (drive_.actors.size() < 8 && draws_.chance(0.7)) camera(Role::kDecoy);
     }
     for (const Role role : more) camera(role);
+    if (!spec_.cameras.empty() && !drive_.next_roads.empty()) add_lorry();
     drive_.ends_s = drive_.leaves_s + 4;
     return drive_;
   }
@@ -104,6 +105,15 @@ class Planner {
     } while (spec_.layout == kAny && !has_room());
     const Layout layout = drive_.layout;
     layout == kBend ? bend() : layout == kRoundabout ? roundabout() : layout == kStraight ? no_corner() : crossing();
+  }
+
+  // It passes the corner just before we get there.
+  void add_lorry() {
+    const Path& road = drive_.next_roads[0];
+    const Spot camera = drive_.actors[1].run.at(drive_.enters_s - 3);
+    const bool same_way = std::abs(turn_between(camera.heading, road.at(road.metres_to(camera.place)).heading)) < 90;
+    const Path lane = lane_of(same_way ? road.reversed() : road);
+    drive_.lorry = Run(lane, 7).passing(lane.metres_to({}), drive_.enters_s - 0.5);
   }
 
   void camera(Role role) {

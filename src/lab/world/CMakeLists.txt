@@ -1,1 +1,1 @@
-sidelink_library(world sidelink_link sidelink_record sidelink_car_node sidelink_ledger sidelink_relay sidelink_media)
+sidelink_library(world sidelink_link sidelink_pictures sidelink_record sidelink_car_node sidelink_ledger sidelink_relay sidelink_media)

@@ -35,6 +35,9 @@ struct CarContext {
   record::Recorder& recorder;
   EmulatedCarOptions options;
   mutable std::map<CarId, media::SteadyMarking> markings{};  // by sender
+  // At a corner, all that the viewer shows goes to one screen, of which it counts as the sender.
+  mutable media::Overlay corner_labels{};
+  mutable FrameNumber corner_pictures = 0;
 
   // Whether the codec takes the scenario's times. Otherwise it takes what it really does.
   bool charges_codec() const { return video.file.empty() || options.virtual_time; }
@@ -46,9 +49,14 @@ struct CarContext {
                bool repaired) const {
     if (!options.on_picture) return;
     const Instant now = clock_now();
-    media::draw_overlay(picture, {.coverage = markings[sender].of(coverage, now), .enlargement = 2});
+    media::Overlay overlay = corner_labels.corner ? corner_labels : media::Overlay{.enlargement = 2};
+    overlay.coverage = markings[sender].of(coverage, now);
+    media::draw_overlay(picture, overlay);
     markings[sender].note_shown(now, now);
-    options.on_picture(plan.id, sender, number, picture, repaired);
+    overlay.corner ? publish_at_corner(picture) : options.on_picture(plan.id, sender, number, picture, repaired);
+  }
+  void publish_at_corner(const media::Picture& picture) const {
+    options.on_picture(plan.id, plan.id, corner_pictures++, picture, false);
   }
   Instant clock_now() const { return plan.clock.read(host.now()); }
 };

@@ -3,6 +3,8 @@
 #include <future>
 
 #include "base/background.h"
+#include "lab/pictures/street_view.h"
+#include "lab/streets/laps.h"
 #include "lab/world/footage.h"
 #include "lab/world/picture_scorer.h"
 #include "media/codec/tile_decoder.h"
@@ -20,11 +22,26 @@ auto in_background(Work work) {
   });
 }
 
+// The drawn road of a car at a corner is what its camera sees there.
+class StreetPictures final : public media::PictureSource {
+ public:
+  StreetPictures(const CarContext& context, const CarPlace& place, media::PictureSize size, std::shared_ptr<const RunTime> time)
+      : laps_(context.scenario, place.convoy), actor_(laps_.actor_at(place.position)), view_(size), time_(std::move(time)) {}
+
+  Result<const media::Picture*> read() override { return &view_.draw(laps_.at(*time_), actor_, laps_.seconds_into(*time_)); }
+
+ private:
+  Laps laps_;
+  size_t actor_;
+  StreetView view_;
+  std::shared_ptr<const RunTime> time_;
+};
+
 class ClipFootage final : public Footage {
  public:
   ClipFootage(const CarContext& context, std::unique_ptr<media::PictureSource> pictures,
-              std::unique_ptr<media::TileEncoder> encoder)
-      : context_(context), pictures_(std::move(pictures)), encoder_(std::move(encoder)) {
+              std::unique_ptr<media::TileEncoder> encoder, std::shared_ptr<RunTime> time_next)
+      : context_(context), pictures_(std::move(pictures)), encoder_(std::move(encoder)), time_next_(std::move(time_next)) {
     read_ahead();
   }
 
@@ -34,6 +51,7 @@ class ClipFootage final : public Footage {
     if (Result<> read = reading_.get(); !read) return read;
     std::swap(original_, picture_next_);
     time_ = order.time;
+    *time_next_ = time_ + from_seconds(1 / context_.video.fps);
     frame_ = {};
     media::EncodeRequest request{order.capture, order.receivers, std::nullopt, order.area_max};
     int rows = original_.height();
@@ -87,6 +105,7 @@ class ClipFootage final : public Footage {
   const CarContext& context_;
   std::unique_ptr<media::PictureSource> pictures_;
   std::unique_ptr<media::TileEncoder> encoder_;
+  std::shared_ptr<RunTime> time_next_;  // of the picture that is read ahead
   media::TileDecoder decoder_{1};  // it sees every frame
   PictureScorer scorer_;
 
@@ -113,9 +132,13 @@ Result<std::unique_ptr<Footage>> open_clip(const CarContext& context, FrameNumbe
   auto encoder = media::TileEncoder::create(settings, first);
   if (!encoder) return fail(encoder.error());
   // The program that decodes the clip inherits the place in the background.
-  auto pictures = in_background([&] { return media::open_pictures(video.file, format); }).get();
+  const auto time = std::make_shared<RunTime>(context.host.now());
+  const CarPlace place = place_of(context.scenario, context.plan.id);
+  auto pictures = context.scenario.groups[place.group].corner && video.file == kDrawnRoad
+                      ? std::make_unique<StreetPictures>(context, place, format.size, time)
+                      : in_background([&] { return media::open_pictures(video.file, format); }).get();
   if (!pictures) return fail(pictures.error());
-  return std::make_unique<ClipFootage>(context, std::move(*pictures), std::move(*encoder));
+  return std::make_unique<ClipFootage>(context, std::move(*pictures), std::move(*encoder), time);
 }
 
 }  // namespace sidelink::lab

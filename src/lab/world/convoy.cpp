@@ -86,6 +86,10 @@ void EmulatedConvoy::record_plan() {
       recorder_.add(
           record::CarFault{recorded(event->at), car.id, trouble_of(event->fault), recorded(event->until)});
     for (uint32_t sender = 0; sender < position; ++sender) {
+      // At a corner the car records its own choices, but cannot record its death.
+      for (const Event* kill : car.faults)
+        if (group_.corner && kill->fault == Fault::kKillCar)
+          recorder_.add(record::Watching{recorded(kill->at), car.id, plan_.cars[sender].id, false});
       for (const Span& span : watch_spans(plan_, position, sender)) {
         recorder_.add(record::Watching{recorded(span.from), car.id, plan_.cars[sender].id, true});
         recorder_.add(record::Watching{recorded(span.until), car.id, plan_.cars[sender].id, false});
@@ -181,8 +185,8 @@ void EmulatedConvoy::broadcast(uint32_t position, RunTime sent, ByteView datagra
                                Receive receive) {
   const uint32_t payload = store(datagram);
   absl::InlinedVector<record::DirectFate, 2 * kReceiversMax> fates;
-  const uint32_t last = std::min<uint32_t>(position + group_.receivers, seats_.size() - 1);
-  for (uint32_t to = position - std::min(position, group_.receivers); to <= last; ++to) {
+  const uint32_t last = std::min<uint32_t>(position + group_.reach(), seats_.size() - 1);
+  for (uint32_t to = position - std::min(position, group_.reach()); to <= last; ++to) {
     if (to == position) continue;
     const DirectChannel::Reception reception = receive(to);
     const Due delivery{Due::Kind::kDirect, static_cast<uint8_t>(to), kNoSite, payload};

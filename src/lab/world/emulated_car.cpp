@@ -2,6 +2,7 @@
 
 #include "car/common/config.h"
 #include "lab/scenario/draw.h"
+#include "lab/world/driver.h"
 #include "lab/world/ledger_audit.h"
 
 namespace sidelink::lab {
@@ -25,6 +26,8 @@ EmulatedCar::EmulatedCar(const Scenario& scenario, const ConvoyPlan& convoy, uin
     if (event->rolls_back_a_car()) old_states_[event];
   }
 }
+
+EmulatedCar::~EmulatedCar() = default;
 
 void EmulatedCar::roll_back(RunTime now) {
   for (auto old = old_states_.begin(); old != old_states_.end();) {
@@ -60,10 +63,13 @@ void EmulatedCar::start(RunTime due) {
   if (!spares_.empty()) process_->change().restore_spares(spares_);
   process_->on_piece([this](const ReceivedPiece& piece) { screen_of(piece.sender).take(piece); });
 
+  const bool at_corner = context_.scenario.groups[convoy_.group].corner.has_value();
+  const bool chooses = at_corner && position_ + 1 == convoy_.cars.size();
   for (uint32_t sender = 0; sender < position_; ++sender) {
-    if (std::vector<Span> spans = watch_spans(convoy_, position_, sender); !spans.empty())
+    if (std::vector<Span> spans = watch_spans(convoy_, position_, sender); chooses || !spans.empty())
       screens_.emplace_back(context_, *process_, convoy_.cars[sender].id, std::move(spans));
   }
+  if (at_corner) driver_ = std::make_unique<Driver>(context_, convoy_, position_, *process_, screens_);
   if (!context_.plan.sessions.empty()) {
     auto opened = Camera::open(context_, *process_, radio_, due);
     if (opened) camera_ = std::move(*opened);
@@ -75,6 +81,7 @@ void EmulatedCar::start(RunTime due) {
 
 void EmulatedCar::kill() {
   camera_.reset();
+  driver_.reset();
   screens_.clear();
   process_.reset();
   refusals_ = {};
@@ -118,12 +125,14 @@ void EmulatedCar::note_if_thin() {
 void EmulatedCar::show(const ReceivedFrame& frame) {
   note_if_thin();
   EmulatedScreen& screen = screen_of(frame.sender);
+  if (driver_) driver_->note_frame(frame.sender);
   screen.take(frame);
-  screens_wake_ = std::min(screens_wake_, screen.next_wakeup());
+  for (const EmulatedScreen& each : screens_) screens_wake_ = std::min(screens_wake_, each.next_wakeup());
 }
 
 void EmulatedCar::run_screens(RunTime now) {
-  screens_wake_ = kEndOfTime;
+  if (driver_ && driver_->next_wakeup() <= now) driver_->advance(now);
+  screens_wake_ = driver_ ? driver_->next_wakeup() : kEndOfTime;
   for (EmulatedScreen& screen : screens_) {
     screen.advance(now);
     screens_wake_ = std::min(screens_wake_, screen.next_wakeup());

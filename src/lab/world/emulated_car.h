@@ -12,11 +12,14 @@
 
 namespace sidelink::lab {
 
+class Driver;
+
 class EmulatedCar final : public CarPort {
  public:
   // The references must outlive it.
   EmulatedCar(const Scenario& scenario, const ConvoyPlan& convoy, uint32_t position, const Product& product,
               CarHost& host, record::Recorder& recorder, EmulatedCarOptions options = {});
+  ~EmulatedCar() override;
 
   void receive_direct(RunTime arrival, ByteView datagram) override;
   void lend_direct(RunTime arrival, ByteView datagram) override;
@@ -63,6 +66,7 @@ class EmulatedCar final : public CarPort {
   std::optional<node::CarProcess> process_;
   std::unique_ptr<Camera> camera_;
   std::vector<EmulatedScreen> screens_;
+  std::unique_ptr<Driver> driver_;  // at a corner
   RefusalLog refusals_;
   RunTime camera_wake_ = kEndOfTime;
   RunTime screens_wake_ = kEndOfTime;

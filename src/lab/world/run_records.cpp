@@ -75,6 +75,7 @@ double clock_error_ms_max(const Scenario& scenario, const Group& group) {
 std::string describe(const Scenario& scenario, const Group& group) {
   std::string words = fmt::format("{} × {} {} at {:g} Mbps", group.count, group.cars,
                                   group.chain ? "cars in a chain" : "cars", group.video.bitrate_mbps);
+  if (group.corner) words += ", at a corner";
   if (group.direct.nr_v2x) words += ", on C-V2X";
   if (group.channel == 1) words += ", each on its own channel";
   if (group.channel > 1) words += fmt::format(", {} to a channel", group.channel);

@@ -6,7 +6,7 @@ namespace sidelink::lab {
 
 namespace {
 
-// Lab cars have no pose, so they are told that they stand.
+// Only at a corner do lab cars have a pose, so they are told that they stand.
 wire::Wish wish_of(const CarContext& context) {
   const CarPlace place = place_of(context.scenario, context.plan.id);
   if (is_urgent(context.scenario, place.convoy)) return wire::Wish::kUrgent;
@@ -23,8 +23,16 @@ EmulatedScreen::EmulatedScreen(const CarContext& context, node::CarProcess& car,
     decoder_ = context.charges_codec() ? media::TileDecoder(1) : media::TileDecoder();
 }
 
+void EmulatedScreen::want(bool wanted) {
+  if (wanted == (!spans_.empty() && spans_.back().until == kEndOfTime)) return;
+  const RunTime now = context_.host.now();
+  wanted ? spans_.push_back({now, kEndOfTime}) : void(spans_.back().until = now);
+  dismissed_ = !wanted;
+  context_.recorder.add(record::Watching{recorded(now), context_.plan.id, sender_, wanted});
+}
+
 void EmulatedScreen::take(const ReceivedFrame& frame) {
-  if (!watching_) return;
+  if (!watching_ || dismissed_) return;
   car_.note_outcome({frame.sender, frame.stream, frame.number, show(frame)});
   key_wanted_ = chain_ && !chain_->intact();
 }

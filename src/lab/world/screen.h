@@ -15,6 +15,8 @@ class EmulatedScreen {
   EmulatedScreen(const CarContext& context, node::CarProcess& car, CarId sender, std::vector<Span> spans);
 
   CarId sender() const { return sender_; }
+  bool has_picture() const { return display_.next_wakeup() != kNever; }
+  void want(bool wanted);  // from now on, for a screen that has no plan
   void take(const ReceivedFrame& frame);
   void take(const ReceivedPiece& piece);
   void advance(RunTime now);
@@ -32,6 +34,7 @@ class EmulatedScreen {
   std::vector<Span> spans_;
   size_t span_ = 0;
   bool watching_ = false;
+  bool dismissed_ = false;  // The core is told later, since it may be handing over a frame.
   Duration decode_time_{};  // of the last frame
   RunTime busy_until_{};    // when the decoder is next free
   // The frame whose pieces have been decoded ahead of it, and their share of a usual frame's time.

@@ -8,6 +8,7 @@
 #include <span>
 
 #include "base/random.h"
+#include "media/sources/rgb.h"
 
 namespace sidelink::media {
 namespace {
@@ -21,16 +22,7 @@ constexpr double kNearest = 2;
 constexpr double kFarthest = 320;
 constexpr double kHorizonShare = 0.52;  // of the picture's height
 
-using Rgb = uint32_t;
 constexpr Rgb kHaze = 0xc9d8e4;
-
-Rgb blend(Rgb from, Rgb to, double share) {
-  const auto weight = static_cast<uint32_t>(std::clamp(share, 0.0, 1.0) * 256);
-  const auto part = [&](Rgb mask) {
-    return ((from & mask) * (256 - weight) + (to & mask) * weight) >> 8 & mask;
-  };
-  return part(0xff00ff) | part(0x00ff00);
-}
 
 // `light` is from 0 to 255, and 255 leaves the colour as it is.
 Rgb shade(Rgb colour, uint32_t light) {

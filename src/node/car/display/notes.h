@@ -10,6 +10,9 @@
 
 namespace sidelink::node {
 
+// For so long a stream that is being joined does not count as a lost view.
+inline constexpr Duration kJoiningMax = 500ms;
+
 // Whether a sender's pictures bear the label that nothing proves its camera live.
 struct UnverifiedLabel {
   static constexpr Duration kHeldFor =

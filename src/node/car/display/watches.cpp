@@ -8,7 +8,6 @@ namespace sidelink::node {
 namespace {
 
 constexpr Duration kReviewEvery = 200ms;
-constexpr Duration kJoiningMax = 500ms;
 constexpr Duration kKeyFrameJourney = 200ms;  // from asking for one to showing it
 
 std::string what_it_needs(Codec codec) {
