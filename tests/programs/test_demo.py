@@ -15,6 +15,10 @@ from selenium.webdriver.common.by import By
 SKY = "return [...document.querySelector(arguments[0]).getContext('2d').getImageData(320, 8, 1, 1).data]"
 
 # Where the buttons are, and how far they reach below the first picture: in calm, and amid faults.
+VIOLET = """
+const [red, green, blue] = document.querySelector("#round canvas").getContext("2d").getImageData(2, 2, 1, 1).data;
+return blue > 2 * green && red > 1.5 * green;
+"""
 PLACES = """
 return [[], ["direct link loses 5%", "direct link loses 90%", "handoff", "relay 0 is killed"]].map((news) => {
   showNews(news);
@@ -36,6 +40,8 @@ class DemoTest(DemoRig):
         video = json.loads(subprocess.check_output([*probe, self.folder / "side-by-side.mp4"]))["streams"][0]
         self.assertGreater(video["width"], 3 * 640)
         self.assertGreater(int(video["nb_frames"]), 30)
+        corner = json.loads(subprocess.check_output([*probe, self.folder / "corner.mp4"]))["streams"][0]
+        self.assertGreater(int(corner["nb_frames"]), 30)
 
     def test_watching_cannot_keep_it_going_for_ever(self) -> None:
         self.start("--duration", "3", "--watched", "6")
@@ -67,6 +73,7 @@ class DemoTest(DemoRig):
 
         for view in ("camera", "direct", "repaired", "both"):
             until(f"{view} shows the sky", lambda: colour(view)[2] > 150)
+        until("the corner view has its violet border", lambda: browser.execute_script(VIOLET))
         until("the ledger is shown", lambda: "Car 4" in text("ledger"))
         for width in self.widths():
             calm, troubled = browser.execute_script(PLACES)

@@ -1,4 +1,4 @@
-// `sidelink demo`: two convoys and three relays on real processes, with a live page and a video.
+// `sidelink demo`: two convoys, a blind corner and three relays on real processes, with a live page and a video.
 #include "base/file.h"
 #include "cli/lab.h"
 #include "lab/cli/real_time.h"
@@ -21,16 +21,17 @@ Result<int> conclude(const Settings& settings, Film& film, LivePage& page) {
   fmt::print("{}", judgement->verdict);
   const std::filesystem::path report = std::filesystem::absolute(settings.folder / lab::record::kReportFile);
   const std::filesystem::path video = std::filesystem::absolute(settings.folder / Film::kFile);
+  const std::filesystem::path corner = std::filesystem::absolute(settings.folder / Film::kCornerFile);
   const Result<std::string> html = read_file(report);
   if (!html) return fail(html.error());
   page.show("verdict", {{"passed", judgement->passed},
                         {"text", judgement->verdict},
                         {"report", page.serve_report(*html)},
-                        {"files", fmt::format("The report is kept as {}, and these four views as {}.",
-                                              report.string(), video.string())}});
+                        {"files", fmt::format("The report is kept as {}, these four views as {}, and the corner as {}.",
+                                              report.string(), video.string(), corner.string())}});
   const Result<uint64_t> left_out = film.finish();
   if (!left_out) return fail(left_out.error());
-  fmt::print("Video:  {}\nReport: {}\n", video.string(), report.string());
+  fmt::print("Video:  {}\nCorner: {}\nReport: {}\n", video.string(), corner.string(), report.string());
   if (*left_out > 0)
     fmt::print("The machine was too busy to put {} of the frames in the video.\n", *left_out);
   page.wait_until_left();
@@ -51,7 +52,7 @@ Result<int> demo(const Settings& settings) {
         "{}\n\n    Watch it live at {}\n\nIt runs for {} s, or for up to {} s while that page is open.\n",
         describe_picture(*scenario), page.address(), settings.duration_s, scenario->duration_s);
     std::fflush(stdout);
-    film.emplace(settings.folder, scenario->groups.front().video.fps, page);
+    film.emplace(settings.folder, *scenario, page);
     return std::make_shared<Director>(loop, run, *scenario, settings, page);
   };
   const Result<bool> completed = run_in_real_time(

@@ -135,7 +135,7 @@ void Director::note(std::string what, Duration span) {
          kFaultsKept);
 }
 
-// Each group has one stream, and the cap is each stream's own.
+// Each of the two convoys has one stream, and the cap is each stream's own.
 void Director::note_spend(Spend spend) {
   const RunTime now = spend.at;
   window_.push_back(std::move(spend));
@@ -149,7 +149,7 @@ void Director::note_spend(Spend spend) {
            static_cast<double>(std::max<uint64_t>(bytes(group, "stream_bytes"), 1));
   };
   uint32_t worst = 0;
-  for (uint32_t group = 1; group < scenario_.groups.size(); ++group)
+  for (uint32_t group = 1; group < kCornerConvoy; ++group)
     if (share(group) > share(worst)) worst = group;
   append(spend_,
          {{"at_s", to_seconds(now)},

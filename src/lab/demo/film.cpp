@@ -1,27 +1,27 @@
 #include "lab/demo/film.h"
 
-#include <unistd.h>
-
 #include "lab/demo/script.h"
 
 namespace sidelink::lab::demo {
 namespace {
 
 constexpr Duration kPollEvery = 5ms;
-constexpr size_t kQueueMax = 110;  // about 170 MB
 // A frame's 50 ms are over by the time that the camera has taken this many more, even in the other
 // convoy, whose camera may be up to a frame later.
 constexpr FrameNumber kFramesBehind = 3;
-constexpr int kNiceness = 5;
 
 }  // namespace
 
-Film::Film(std::filesystem::path run_folder, double fps, LivePage& page)
+Film::Film(std::filesystem::path run_folder, const Scenario& scenario, LivePage& page)
     : folder_(std::move(run_folder)),
+      fps_(scenario.groups.front().video.fps),
       page_(page),
-      comparison_(fps),
-      movie_(folder_ / kFile, fps),
-      writer_([this](const std::stop_token& stop) { write(stop); }),
+      comparison_(fps_),
+      laps_(scenario, kCornerConvoy),
+      windscreen_({static_cast<int>(scenario.groups[kCornerConvoy].video.width),
+                   static_cast<int>(scenario.groups[kCornerConvoy].video.height)}),
+      reel_(folder_ / kFile, fps_),
+      corner_reel_(folder_ / kCornerFile, fps_),
       follower_([this](const std::stop_token& stop) { follow(stop); }) {}
 
 void Film::follow(const std::stop_token& stop) {
@@ -34,9 +34,11 @@ void Film::follow(const std::stop_token& stop) {
     open(camera_, kSender, kSender);
     open(receiver_, kReceiverShown, kSender);
     open(receiver_on_both_, kReceiverOnBoth, kSenderOnBoth);
+    open(corner_, kCarAtCorner, kCarAtCorner);
     for (; camera_ && camera_->newest() >= next + kFramesBehind && !stop.stop_requested(); ++next) {
       const std::optional<FrameFate> frame = read(*camera_, next);
       frame ? publish(*frame) : void(++left_out_);
+      if (frame) publish_corner(from_seconds((next + kFramesBehind) / fps_));
     }
   }
 }
@@ -57,31 +59,28 @@ std::optional<FrameFate> Film::read(const run::PictureTap& camera, FrameNumber n
 
 void Film::publish(const FrameFate& frame) {
   const auto picture = std::make_shared<const media::Picture>(comparison_.add(frame));
-  page_.show(picture);
+  page_.show(LivePage::kViews, picture);
   page_.show("views", comparison_.figures());
-  const std::scoped_lock lock(mutex_);
-  queue_.size() < kQueueMax ? queue_.push_back(picture) : void(++left_out_);
-  queued_.notify_one();
+  if (!reel_.add(picture)) ++left_out_;
 }
 
-void Film::write(const std::stop_token& stop) {
-  // This lowers the priority of this thread alone, and of its ffmpeg, so that both give way to the cars.
-  std::ignore = nice(kNiceness);
-  std::unique_lock lock(mutex_);
-  while (written_ && queued_.wait(lock, stop, [this] { return !queue_.empty(); })) {
-    const std::shared_ptr<const media::Picture> picture = std::move(queue_.front());
-    queue_.pop_front();
-    lock.unlock();
-    written_ = movie_.write(*picture);
-    lock.lock();
-  }
-  if (written_) written_ = movie_.finish();
+// The screen is the car's own, and what lies before its windscreen is drawn here.
+void Film::publish_corner(RunTime time) {
+  const std::optional<FrameNumber> newest = corner_ ? corner_->newest() : std::nullopt;
+  const std::optional<media::Picture> screen = newest ? corner_->read(*newest) : std::nullopt;
+  if (!screen) return;
+  const Drive& drive = laps_.at(time);
+  const double seconds = laps_.seconds_into(time);
+  const std::string when = seconds < drive.enters_s ? fmt::format("{:.1f} s to the corner", drive.enters_s - seconds) : "";
+  const auto picture = std::make_shared<const media::Picture>(side_by_side(
+      {{"Windscreen", when, &windscreen_.draw(drive, 0, seconds)}, {"Corner view", "", &*screen}}));
+  page_.show(LivePage::kCorner, picture);
+  corner_reel_.add(picture);
 }
 
 Result<uint64_t> Film::finish() {
   follower_ = {};
-  writer_ = {};
-  return written_.map([this] { return left_out_; });
+  return reel_.finish().and_then([this] { return corner_reel_.finish(); }).map([this] { return left_out_; });
 }
 
 }  // namespace sidelink::lab::demo

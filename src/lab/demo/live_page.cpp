@@ -37,7 +37,8 @@ std::vector<node::Route> LivePage::routes() {
       {Method::kGet, "/state", [this](const HttpRequest&) { return state(); }},
       {Method::kGet, R"(/report/(\w{1,32}))",
        [this](const HttpRequest& request) { return report(request.captured); }},
-      {Method::kGet, "/picture", [this](const HttpRequest&) { return next_picture(); }},
+      {Method::kGet, "/picture", [this](const HttpRequest&) { return next_picture(kViews); }},
+      {Method::kGet, "/corner", [this](const HttpRequest&) { return next_picture(kCorner); }},
       {Method::kPut, R"(/watching/(\w{1,32}))",
        [this](const HttpRequest& request) {
          return note_tab(request.captured, node::system_now() + kOpenLasts);
@@ -57,9 +58,9 @@ void LivePage::show(const char* part, nlohmann::json figures) {
   state_[part] = std::move(figures);
 }
 
-void LivePage::show(std::shared_ptr<const media::Picture> picture) {
+void LivePage::show(Strip strip, std::shared_ptr<const media::Picture> picture) {
   const std::scoped_lock lock(mutex_);
-  picture_ = std::move(picture);
+  pictures_.at(strip) = std::move(picture);
   changed_.notify_all();
 }
 
@@ -109,12 +110,12 @@ node::HttpReply LivePage::state() {
 }
 
 // Never one that was already there, so a browser cannot be handed a stale picture.
-node::HttpReply LivePage::next_picture() {
+node::HttpReply LivePage::next_picture(Strip strip) {
   std::unique_lock lock(mutex_);
-  const std::shared_ptr<const media::Picture> old = picture_;
-  if (!changed_.wait_for(lock, media::kViewLostAfter, [&] { return picture_ != old; }))
+  const std::shared_ptr<const media::Picture> old = pictures_.at(strip);
+  if (!changed_.wait_for(lock, media::kViewLostAfter, [&] { return pictures_.at(strip) != old; }))
     return {.status = 204};
-  const std::shared_ptr<const media::Picture> picture = picture_;
+  const std::shared_ptr<const media::Picture> picture = pictures_.at(strip);
   lock.unlock();
   const Result<Bytes> jpeg = media::to_jpeg(*picture);
   if (!jpeg) return node::error_reply(500, jpeg.error().message);

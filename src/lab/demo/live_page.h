@@ -3,6 +3,7 @@
 //   GET /             the page           PUT /watching/TAB   keeps the demo going for a few seconds more
 //   GET /state        the figures        PUT /buttons/NAME   burst, jam, handoff, kill or finish
 //   GET /picture      the next picture   PUT /leaving/TAB    that tab has read the verdict
+//   GET /corner       the same of the corner
 //   GET /report/NAME  once there is one
 //   GET /keeper.js    the page's service worker
 #pragma once
@@ -20,6 +21,7 @@ namespace sidelink::lab::demo {
 
 class LivePage {
  public:
+  enum Strip : uint8_t { kViews, kCorner };
   using Buttons = std::function<Result<>(const std::string& name)>;
 
   static Result<std::unique_ptr<LivePage>> open(uint16_t port);  // zero: any free one
@@ -27,7 +29,7 @@ class LivePage {
   std::string address() const;
 
   void show(const char* part, nlohmann::json figures);
-  void show(std::shared_ptr<const media::Picture> picture);
+  void show(Strip strip, std::shared_ptr<const media::Picture> picture);
 
   // Gives its path, which no other demo's report has. So an old link never opens a later demo's.
   std::string serve_report(std::string html);
@@ -45,7 +47,7 @@ class LivePage {
   node::HttpReply report(const std::string& name);
   node::HttpReply note_tab(const std::string& tab, Instant open_until);
   bool any_tab_open();
-  node::HttpReply next_picture();
+  node::HttpReply next_picture(Strip strip);
   node::HttpReply press(const std::string& name);
 
   std::mutex mutex_;
@@ -54,7 +56,7 @@ class LivePage {
   std::string report_;
   std::string report_name_;
   std::map<std::string, Instant> open_until_;  // by tab
-  std::shared_ptr<const media::Picture> picture_;
+  std::array<std::shared_ptr<const media::Picture>, 2> pictures_;
   std::mutex buttons_mutex_;
   Buttons buttons_;
   std::unique_ptr<node::HttpServer> server_;  // last, so that its threads end first

@@ -3,6 +3,7 @@
 "use strict";
 
 const viewNames = ["camera", "direct", "repaired", "both"];
+const strips = [{ path: "/picture", names: viewNames }, { path: "/corner", names: ["windscreen", "round"] }];
 const buttons = [...document.querySelectorAll("button")];
 const tab = Math.random().toString(36).slice(2);
 const cacheName = "verdict";
@@ -24,10 +25,9 @@ let finishing = false;
 let pressing; // the last press of a button, which is settled once the demo has answered it
 let refusal = { words: "", until: 0 };
 let blankWords = "WAITING";
-let staleTimer;
 
-function blankViews() {
-  for (const name of viewNames) {
+function blankViews(names = strips.flatMap((strip) => strip.names)) {
+  for (const name of names) {
     const canvas = byId(name).querySelector("canvas");
     const pen = Object.assign(canvas.getContext("2d"), { fillStyle: "#1c2430", font: "600 34px system-ui", textAlign: "center" });
     pen.fillRect(0, 0, canvas.width, canvas.height);
@@ -36,26 +36,26 @@ function blankViews() {
   }
 }
 
-// The picture is the video's own: the four views in a row, under labels that this page does not need.
-async function drawViews(blob) {
+// The picture is the video's own: its views in a row, under labels that this page does not need.
+async function drawViews(strip, blob) {
   const picture = await createImageBitmap(blob);
-  viewNames.forEach((name, place) => {
+  strip.names.forEach((name, place) => {
     const canvas = byId(name).querySelector("canvas");
-    canvas.getContext("2d").drawImage(picture, (-place * (picture.width - canvas.width)) / (viewNames.length - 1), canvas.height - picture.height);
+    canvas.getContext("2d").drawImage(picture, (-place * (picture.width - canvas.width)) / (strip.names.length - 1), canvas.height - picture.height);
   });
   picture.close();
-  clearTimeout(staleTimer);
-  staleTimer = setTimeout(blankViews, staleAfterMs);
+  clearTimeout(strip.staleTimer);
+  strip.staleTimer = setTimeout(() => blankViews(strip.names), staleAfterMs);
 }
 
-async function followPictures() {
+async function followPictures(strip) {
   let drawn = Promise.resolve();
   while (!over) {
     try {
-      const reply = document.hidden ? await sleep(stateEveryMs) : await fetch("/picture");
+      const reply = document.hidden ? await sleep(stateEveryMs) : await fetch(strip.path);
       const blob = reply?.status === 200 && (await reply.blob());
       await drawn;
-      if (blob && filming) drawn = drawViews(blob).catch(blankViews);
+      if (blob && filming) drawn = drawViews(strip, blob).catch(() => blankViews(strip.names));
     } catch {
       await sleep(stateEveryMs);
     }
@@ -208,7 +208,7 @@ async function showVerdict({ passed, text, files, report: reportPath }, views) {
   byId("result").hidden = false;
   byId("words").replaceChildren(...text.trimEnd().split("\n").map(verdictLine));
   byId("rates").textContent = views
-    ? `The verdict counts all six cars that watched. The views below count only the one in each convoy on which the bursts fell, which missed ${percent(ratio(views.repaired.missed, views.frames), 1)} with cellular repairs and ${percent(ratio(views.both.missed, views.frames), 1)} with both paths.`
+    ? `The verdict counts all six cars that watched in the convoys, and the one at the corner. The views below count only the one in each convoy on which the bursts fell, which missed ${percent(ratio(views.repaired.missed, views.frames), 1)} with cellular repairs and ${percent(ratio(views.both.missed, views.frames), 1)} with both paths.`
     : "";
   byId("files").textContent = files;
   window.scrollTo(0, 0);
@@ -268,4 +268,4 @@ for (const button of buttons) {
 }
 blankViews();
 // The demo exits once we have left, so nothing may be asked of it after that.
-Promise.all([followState(), followPictures()]).then(() => put(`/leaving/${tab}`));
+Promise.all([followState(), ...strips.map(followPictures)]).then(() => put(`/leaving/${tab}`));

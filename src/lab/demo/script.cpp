@@ -5,10 +5,11 @@
 namespace sidelink::lab::demo {
 namespace {
 
-// One machine does the work of eight cars' codecs, and makes the video as well.
+// One machine does the work of eleven cars' codecs, and makes the video as well.
 constexpr uint32_t kCoresForFullSize = 6;
 constexpr media::PictureSize kSizeFull{960, 540};
 constexpr media::PictureSize kSizeSmall{640, 360};
+constexpr media::PictureSize kSizeLeast{448, 252};
 
 }  // namespace
 
@@ -29,9 +30,14 @@ Result<Scenario> make_scenario(const Settings& settings, uint32_t cores) {
                    .sites = {SiteId{0}},
                    .video = video,
                    .direct = {.burst_loss = 0}};
+  const media::PictureSize at_corner = cores >= kCoresForFullSize ? kSizeSmall : kSizeLeast;
+  Group corner = both;
+  corner.cars = 3;
+  corner.video = {.bitrate_mbps = 2, .file = kDrawnRoad, .width = static_cast<uint32_t>(at_corner.width), .height = static_cast<uint32_t>(at_corner.height)};
+  corner.corner = {.layout = Layout::kTee, .cameras = {Role::kRoadside, Role::kTurned}, .degrees = {85, 95}, .speed_kmh = {28, 36}, .hidden_range_m = {150, 200}, .corner_at_s = 9, .every_s = 14};
   Scenario scenario{.name = "demo",
                     .duration_s = static_cast<double>(std::max(settings.duration_s, settings.watched_s)),
-                    .groups = {both, both}};
+                    .groups = {both, both, corner}};
   scenario.policy.direct_resend = true;
   scenario.groups.front().cellular_alone = true;
   return scenario;

@@ -11,6 +11,9 @@ inline constexpr CarId kReceiverShown{2};
 // The same places in the convoy that uses both paths.
 inline constexpr CarId kSenderOnBoth{5};
 inline constexpr CarId kReceiverOnBoth{6};
+// The third convoy is a roadside camera, a car that has turned, and the car that comes to their corner.
+inline constexpr uint32_t kCornerConvoy = 2;
+inline constexpr CarId kCarAtCorner{11};
 
 struct Settings {
   std::filesystem::path clip;  // none: the drawn road
@@ -20,7 +23,7 @@ struct Settings {
   uint32_t watched_s = 300;  // the most that a browser can keep it going
 };
 
-// Two convoys on the reference street, of which the second has resends, for as long as the demo could last.
+// Two convoys on the reference street, of which the second has resends, and a blind corner, for as long as the demo could last.
 // Collision bursts come only from the tour and the buttons, so that each has a label on the page. The picture
 // is sized for the cores.
 Result<Scenario> make_scenario(const Settings& settings, uint32_t cores);
