@@ -35,7 +35,8 @@ auto judge_all(const Options& options, const Judge& judge) {
 }
 
 void report_corners(const Options& options, size_t kind) {
-  const CornerSpec spec{.approach_enrolled = !options.no_approach, .gnss = kGnssKinds.at(kind), .corner_at_s = kDrawnCornerAt};
+  const CornerSpec spec{
+      .approach_enrolled = !options.no_approach, .gnss = kGnssKinds.at(kind), .corner_at_s = kDrawnCornerAt};
   std::vector<Role> more;
   if (options.dead_ends) more = {Role::kDeadEnd, Role::kRoadsideAtDeadEnd};
   const auto verdicts = judge_all(options, [&](uint64_t seed) {

@@ -40,8 +40,9 @@ Result<std::string> roadside_table(const Options& options, size_t ids) {
         mount.altitude
             ? fmt::format("altitude = {}\n", *mount.altitude)
             : "# altitude = 12  # of the road. Give it if another road passes over or under it nearby\n",
-        mount.approach ? fmt::format("approach = [{}]\n", fmt::join(approach, ", "))
-                       : "# approach = [latitude, longitude, heading]  # of the drivers, as they come to the corner\n");
+        mount.approach
+            ? fmt::format("approach = [{}]\n", fmt::join(approach, ", "))
+            : "# approach = [latitude, longitude, heading]  # of the drivers, as they come to the corner\n");
   });
 }
 
@@ -91,7 +92,8 @@ Action define(CLI::App& app) {
       ->delimiter(',')
       ->expected(2);
   app.add_option("--heading", options->heading, "The way that it looks, in degrees clockwise from north");
-  app.add_option("--approach", options->approach, "Where drivers come to its corner, and the way that they drive: LATITUDE,LONGITUDE,HEADING")
+  app.add_option("--approach", options->approach,
+                 "Where drivers come to its corner, and the way that they drive: LATITUDE,LONGITUDE,HEADING")
       ->delimiter(',')
       ->expected(3);
   app.add_option("--altitude", options->altitude, "That of its road, in metres above the sea");

@@ -74,14 +74,17 @@ TEST(Corners, AStreetBehindTheHousesIsNotShownIfWeHaveSaidWhereWeTurn) {
 
 TEST(Corners, NorIsItIfWeHaveNot) {
   for (const double passes : {18, 19, 20, 21, 22})
-    EXPECT_EQ(with(on(bend(8), 392, westward(0)), {"behind", lab::Run(westward(25), 10).passing(392, passes)}).wrong, "");
+    EXPECT_EQ(with(on(bend(8), 392, westward(0)), {"behind", lab::Run(westward(25), 10).passing(392, passes)})
+                  .wrong,
+              "");
 }
 
 TEST(Corners, ACarWhoseStreetEndsAtAParallelOneIsNotShownAsItComesTowardUs) {
   for (const double aside : {20, 30, 50}) {
     const Path way = Path({{400, -100}, 270}).straight(391 - aside).turn(-90, 9).straight(400);
     for (const double speed : {6, 10, 14})
-      EXPECT_EQ(with(at_crossing(), {"dead end", lab::Run(way, speed).passing(391 - aside, 9)}).wrong, "") << aside;
+      EXPECT_EQ(with(at_crossing(), {"dead end", lab::Run(way, speed).passing(391 - aside, 9)}).wrong, "")
+          << aside;
   }
 }
 
@@ -107,7 +110,9 @@ TEST(Corners, ARoadsideCameraFarRoundABendIsShownOnlyToTheDriversOfItsApproach) 
 TEST(Corners, HardlyAnyDrawnDriveShowsAStreetThatEndsShortOfOurs) {
   int wrong = 0;
   for (uint64_t seed = 1; seed <= 200; ++seed)
-    wrong += !judge_corner(draw_corner(seed, {.cameras = {Role::kDeadEnd, Role::kRoadsideAtDeadEnd}, .corner_at_s = kDrawnCornerAt})).wrong.empty();
+    wrong += !judge_corner(draw_corner(seed, {.cameras = {Role::kDeadEnd, Role::kRoadsideAtDeadEnd},
+                                              .corner_at_s = kDrawnCornerAt}))
+                  .wrong.empty();
   EXPECT_LE(wrong, 2);
 }
 
@@ -117,7 +122,8 @@ TEST(Corners, MostDrawnDrivesAreShownInTimeAndHardlyAnyWrongly) {
   int in_time = 0;
   int wrong = 0;
   for (uint64_t seed = 1; seed <= 400; ++seed) {
-    const CornerVerdict verdict = judge_corner(draw_corner(seed, {.gnss = kGnssKinds[seed % 2], .corner_at_s = kDrawnCornerAt}));
+    const CornerVerdict verdict =
+        judge_corner(draw_corner(seed, {.gnss = kGnssKinds[seed % 2], .corner_at_s = kDrawnCornerAt}));
     due += verdict.due;
     in_time += verdict.due && verdict.in_time;
     wrong += !verdict.wrong.empty();

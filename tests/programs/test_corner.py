@@ -8,7 +8,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from fleet import GENERATED, FleetTest, Member, until
+from fleet import GENERATED, FleetTest, Member, until, watching
 from raw_pipe import pictures_of
 
 ALONE = "[cellular]\nrepair = false\n"
@@ -29,9 +29,10 @@ def stand(car: Member, east: float, north: float, heading: float, speed: float =
     return car.api("PUT", "position", time_ms=time.time() * 1000, **fix, **more)
 
 
-def roadside(east: float, north: float, heading: float) -> str:
+def roadside(east: float, north: float, heading: float, approach: tuple[float, float] | None = None) -> str:
     latitude, longitude = point(east, north)
-    return f"[roadside]\nlatitude = {latitude}\nlongitude = {longitude}\nheading = {heading}\n"
+    table = f"[roadside]\nlatitude = {latitude}\nlongitude = {longitude}\nheading = {heading}\n"
+    return table + (f"approach = {[*point(*approach), 0]}\n" if approach else "")
 
 
 def has_banner(picture: bytes) -> bool:
@@ -44,7 +45,7 @@ class Corners(FleetTest):
 
     def test_a_roadside_camera_is_shown_with_its_label_and_gives_way_to_a_better_one(self) -> None:
         self.found_city(3)
-        self.loopback_car(2, ALONE + ROAD + roadside(-35, 2, 90)).start()
+        self.loopback_car(2, ALONE + ROAD + roadside(-35, 2, 90, approach=(0, -8))).start()
         ours = self.loopback_car(1, ALONE + CORNER + RAW).start()
         banners: list[bool] = []
         pictures = pictures_of(self.folder / "dash.y4m")
@@ -92,6 +93,39 @@ class Corners(FleetTest):
         self.until_corner("it is level with us", both_at(20, 20), lambda now: now["car"] == 2)
         self.assertIsNone(ours.api("DELETE", "watching/corner")["corner"])
 
+    def test_a_camera_with_an_approach_is_shown_only_to_the_drivers_on_it(self) -> None:
+        self.found_city(2)
+        self.loopback_car(2, ALONE + GENERATED + roadside(40, 30, 90, approach=(0, -10))).start()
+        ours = self.loopback_car(1, ALONE + CORNER).start()
+        stand(ours, 0, -15, 0, speed=9)
+        self.until_corner("it is chosen", lambda: stand(ours, 0, -15, 0), lambda now: now["car"] == 2)
+        ours.stop()
+        ours.start()
+        stand(ours, 50, 15, 0, speed=9)
+        self.until_corner("it is not", lambda: stand(ours, 50, 15, 0), lambda now: "meets ours" in now["reason"]
+                          and "nothing shows" in now["reason"])
+
+    def test_on_a_full_channel_a_corner_goes_before_a_standing_cars_view(self) -> None:
+        self.found_city(4)
+        full = "channel_percent = 5\n"
+        first = self.loopback_car(1, ALONE + GENERATED, full).start()
+        its_viewer = self.loopback_car(2, ALONE + watching(1), full).start()
+        its_viewer.await_more("frames_shown_total", 5)
+        camera = self.loopback_car(3, ALONE + GENERATED + roadside(-15, 2, 90), full).start()
+        until("it hears the first stream", lambda: camera.metric("channel_streams") == 1)
+        ours = self.loopback_car(4, ALONE + CORNER).start()
+        stand(ours, 0, -15, 0, speed=9)
+
+        def gives_way() -> bool:
+            stand(ours, 0, -15, 0)
+            stand(its_viewer, 0, -90, 0)
+            standing = first.api("GET", "status")["channel"]["standing"]
+            self.assertNotEqual(standing, "yielding", "it kept its place for its whole tenure")
+            return bool(standing == "waiting")
+
+        until("the first gives way", gives_way)
+        until("the corner is shown", lambda: gives_way() and ours.metric("frames_shown_total") > 10)
+
     def test_what_makes_no_sense_is_refused_with_its_cause(self) -> None:
         self.found_city(2)
         ours = self.loopback_car(1, ALONE).start()
@@ -112,6 +146,8 @@ class Corners(FleetTest):
 
         camera = self.loopback_car(2, ALONE + roadside(0, 0, 400))
         self.assertIn("heading must be from 0 to 360", self.sidelink("car", str(camera.config), expect=2))
+        camera = self.loopback_car(2, ALONE + roadside(0, 0, 40, approach=(0, -300)))
+        self.assertIn("within 120 m of the camera", self.sidelink("car", str(camera.config), expect=2))
         camera = self.loopback_car(2, ALONE + roadside(0, 0, 40)).start()
         _, text = camera.call("PUT", "/v1/position", '{"latitude":1,"longitude":1}')
         self.assertIn("roadside camera", text)
@@ -134,8 +170,9 @@ class Corners(FleetTest):
         self.assertIn("needs --at", self.sidelink(*enrol, expect=2))
         self.assertIn("latitude must be", self.sidelink(*enrol, "--at", "95,11", expect=2))
         self.assertFalse((self.folder / "car-9.key").exists())
-        self.sidelink(*enrol, "--at", "-33.9,-70.6", "--altitude", "520")
+        self.sidelink(*enrol, "--at", "-33.9,-70.6", "--altitude", "520", "--approach", "-33.9001,-70.6,0")
         self.assertIn(
-            "[roadside]\nlatitude = -33.9\nlongitude = -70.6\nheading = 90\naltitude = 520\n",
+            "[roadside]\nlatitude = -33.9\nlongitude = -70.6\nheading = 90\naltitude = 520\n"
+            "approach = [-33.9001, -70.6, 0]\n",
             (self.folder / "camera-9.toml").read_text(),
         )

@@ -31,6 +31,23 @@ class ScenarioFile : public testing::Test {
 
 TEST_F(ScenarioFile, AnEmptyOneHasEveryDefault) { EXPECT_EQ(to_toml(load("").value()), to_toml(Scenario{})); }
 
+TEST_F(ScenarioFile, ACornerSeatsItsCamerasAndIsRefusedIfItMakesNoSense) {
+  const auto corner = [](const std::string& keys) { return "[[convoys]]\ncorner = { " + keys + " }\n"; };
+  const Scenario scenario = load(corner("layout = 'bend', gnss = 'rough', own_m = 4, cameras = ['stopped', "
+                                        "'bridge', 'behind', 'parked']"))
+                                .value();
+  EXPECT_EQ(scenario.groups[0].cars, 5);
+  EXPECT_EQ(scenario.groups[0].corner.value().gnss.scatter_m, 2);
+  EXPECT_EQ(scenario.groups[0].corner.value().gnss.own_m, 4);
+  EXPECT_EQ(to_toml(load(to_toml(scenario)).value()), to_toml(scenario));
+  EXPECT_THAT(refusal(corner("cameras = ['drone']")), HasSubstr("'drone' is none of useful, roadside"));
+  EXPECT_THAT(refusal(corner("layout = 'tee', cameras = ['circling']")), HasSubstr("has no place for"));
+  EXPECT_THAT(refusal(corner("cameras = []")), HasSubstr("from 1 to 8"));
+  EXPECT_THAT(refusal(corner("degrees = [10, 90]")), HasSubstr("from 45 to 135"));
+  EXPECT_THAT(refusal(corner("every_s = 8")), HasSubstr("2 s after its corner"));
+  EXPECT_THAT(refusal(corner("") + "chain = true"), HasSubstr("does not go with a corner"));
+}
+
 TEST_F(ScenarioFile, AGroupInheritsTheTablesAboveItKeyByKey) {
   const Scenario scenario = load(
                                 "[direct]\nfade_loss = 0.1\nshared = 1\n[[convoys]]\nreceivers = 1\n"

@@ -93,7 +93,8 @@ Result<> check(const Mount& mount) {
     const Fix there{approach->position.latitude, approach->position.longitude, approach->heading};
     if (const Result<> sound = check(there); !sound) return fail("the approach's {}", sound.error().message);
     if (const double apart = offset_between(mount.position, approach->position).length(); apart > kOriginMax)
-      return fail("the approach must be within {} m of the camera, and is {:.0f} m from it", kOriginMax, apart);
+      return fail("the approach must be within {} m of the camera, and is {:.0f} m from it", kOriginMax,
+                  apart);
   }
   return check(Fix{.latitude = mount.position.latitude,
                    .longitude = mount.position.longitude,

@@ -38,7 +38,7 @@ struct Approach {
   double heading_error = 0;
   double bending = 0;  // radians in a metre, either way
   Offset us;
-  double turned = 0;  // degrees to the right, since `from`
+  double turned = 0;     // degrees to the right, since `from`
   bool winding = false;  // The car turns, or has just turned, so its line may be a part of a roundabout.
   bool slowed = false;
 

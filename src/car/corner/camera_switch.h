@@ -1,5 +1,5 @@
-// Moves one screen from camera to camera as the choice at a corner changes. The camera that is shown stays until
-// a better one has given a picture, so there is no blank between the two.
+// Moves one screen from camera to camera as the choice at a corner changes. The camera that is shown stays
+// until a better one has given a picture, so there is no blank between the two.
 #pragma once
 
 #include "car/corner/corner_view.h"

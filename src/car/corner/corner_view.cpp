@@ -21,8 +21,7 @@ double cost_of(const Sighting& seen, const Approach& approach) {
   // One that faces us is about to leave, and one that looks nearly our way sees little that we do not.
   const double askew = std::max({0.0, std::abs(seen.looks) - 90, 2 * (60 - std::abs(seen.looks))});
   return std::abs(seen.to_corner) + (seen.roadside ? 0 : kCostOfMoving) +
-         (looks_away ? kCostOfLookingAway : 0) +
-         kCostOfEachDegreeAskew * askew +
+         (looks_away ? kCostOfLookingAway : 0) + kCostOfEachDegreeAskew * askew +
          kCostOfEachMetreToTheCorner *
              std::max(0.0, std::max(seen.corner, seen.camera.north) - seen.us.north - kClearlyBetter);
 }
@@ -37,13 +36,13 @@ CornerView::Doubt doubt_of(Misfit misfit) {
 
 void CornerView::look_at(Camera& camera, const Pose& own, const Approach& approach, Instant now) {
   const tl::expected<Sighting, Misfit> seen =
-      agree_on_the_present(camera.pose, own)
-          ? sight(camera, now - lead_of(camera.pose, own), own, approach)
-          : tl::unexpected(Misfit::kElsewhere);
+      agree_on_the_present(camera.pose, own) ? sight(camera, now - lead_of(camera.pose, own), own, approach)
+                                             : tl::unexpected(Misfit::kElsewhere);
   camera.sighting = seen ? std::optional(*seen) : std::nullopt;
   if (seen) return;
   camera.shown = false;
-  camera.doubted = seen.error() == Misfit::kRoughAltitude || (camera.doubted && seen.error() != Misfit::kElsewhere);
+  camera.doubted =
+      seen.error() == Misfit::kRoughAltitude || (camera.doubted && seen.error() != Misfit::kElsewhere);
   doubt_ = std::max(doubt_, doubt_of(seen.error()));
 }
 

@@ -1,4 +1,5 @@
-// How a car has been driving in its last few poses. Cars slow down and turn at junctions, and seldom elsewhere.
+// How a car has been driving in its last few poses. Cars slow down and turn at junctions, and seldom
+// elsewhere.
 #pragma once
 
 #include <algorithm>

@@ -12,8 +12,8 @@ constexpr double kAngleKept = 25;
 constexpr double kFacingMax = 135;
 constexpr double kFacingKept = 142;
 
-// A corner is ours from so many metres and seconds before it. The further that we look, the likelier it is that
-// our road ends or turns first, so a corner that nothing vouches for is taken up only just in time.
+// A corner is ours from so many metres and seconds before it. The further that we look, the likelier it is
+// that our road ends or turns first, so a corner that nothing vouches for is taken up only just in time.
 struct LookAhead {
   double metres;
   double seconds;
@@ -24,8 +24,8 @@ constexpr LookAhead kUnknown{12, 3.5};
 constexpr double kLookAheadMin = 22;
 constexpr double kPassedBy = 10;
 
-// A car that comes toward our line may be on a street that ends short of it. That is ruled out once it is too near
-// and too fast to stop, or to turn off, further than so many metres from us.
+// A car that comes toward our line may be on a street that ends short of it. That is ruled out once it is too
+// near and too fast to stop, or to turn off, further than so many metres from us.
 constexpr double kStopsWithin = 16;
 constexpr double kStopsWithinIfWeSignal = 30;
 constexpr double kBraking = 2;  // metres a second, each second
@@ -33,7 +33,7 @@ constexpr double kComingMetres = 10;
 constexpr double kComingSeconds = 1.8;
 constexpr double kAtCorner = 18;
 constexpr double kRoadsideMax = 26;  // for one that was enrolled with no approach
-constexpr double kExitMax = 45;  // along the road that we have said we take
+constexpr double kExitMax = 45;      // along the road that we have said we take
 constexpr double kSightMax = 70;
 constexpr double kSightKept = 150;
 
@@ -49,8 +49,9 @@ constexpr double kBendMax = 100;     // metres from where it begins to its corne
 constexpr double kBridge = 6;
 constexpr double kGradeError = 0.0175;
 
-// Two roads are level if the step between them is at most so many metres, and so many standard errors short of a
-// bridge. A camera that has failed this once must pass by a margin, or every bridge would pass in the end.
+// Two roads are level if the step between them is at most so many metres, and so many standard errors short
+// of a bridge. A camera that has failed this once must pass by a margin, or every bridge would pass in the
+// end.
 struct Levelness {
   double step;
   double errors;
@@ -70,7 +71,8 @@ Level compare_levels(const Candidate& candidate, const Pose& own, const Sighting
       std::abs(*camera.altitude + camera.grade * seen.to_corner - *own.altitude - own.grade * ours);
   const double error =
       std::hypot(camera.altitude_error, own.altitude_error, kGradeError * std::hypot(ours, seen.to_corner));
-  if (step + (candidate.doubted ? kMarginAfterDoubt : 0) <= std::min(level.step, kBridge - level.errors * error))
+  if (step + (candidate.doubted ? kMarginAfterDoubt : 0) <=
+      std::min(level.step, kBridge - level.errors * error))
     return Level::kSame;
   return step > std::max(kBridge - 1, kSure * error) ? Level::kOther : Level::kUnclear;
 }
@@ -150,7 +152,8 @@ bool is_at_a_junction(const Candidate& candidate) {
          (candidate.manner.slowed() || candidate.manner.turning() || candidate.pose.speed < 1);
 }
 
-LookAhead look_ahead_for(const Candidate& candidate, const Sighting& seen, const Pose& own, const Approach& approach) {
+LookAhead look_ahead_for(const Candidate& candidate, const Sighting& seen, const Pose& own,
+                         const Approach& approach) {
   if (seen.roadside) return kKnown;
   if (is_at_a_junction(candidate)) return kWide;
   // We slow for our own corner, and what lies beyond where we could stop is another street.
@@ -158,7 +161,8 @@ LookAhead look_ahead_for(const Candidate& candidate, const Sighting& seen, const
   return seen.to_corner > std::max(kComingMetres, kComingSeconds * candidate.pose.speed) ? kWide : kUnknown;
 }
 
-bool reaches_our_line(const Candidate& candidate, Instant when, const Sighting& seen, const Way& way, const Approach& approach) {
+bool reaches_our_line(const Candidate& candidate, Instant when, const Sighting& seen, const Way& way,
+                      const Approach& approach) {
   const Pose& camera = candidate.pose;
   if (seen.roadside && camera.origin) return way.reaches_ours;
   if (seen.to_corner < 0)
@@ -170,8 +174,8 @@ bool reaches_our_line(const Candidate& candidate, Instant when, const Sighting& 
   return at_fix - comes_on <= (we_signal(approach) ? kStopsWithinIfWeSignal : kStopsWithin);
 }
 
-tl::expected<Sighting, Misfit> prove(const Candidate& candidate, Instant when, const Sighting& seen, const Pose& own,
-                                     const Approach& approach) {
+tl::expected<Sighting, Misfit> prove(const Candidate& candidate, Instant when, const Sighting& seen,
+                                     const Pose& own, const Approach& approach) {
   const Pose& camera = candidate.pose;
   const double error = std::hypot(camera.accuracy, own.accuracy, approach.error_at(seen.corner));
   const Way way = trace_back(camera, seen, approach, error);
@@ -182,15 +186,19 @@ tl::expected<Sighting, Misfit> prove(const Candidate& candidate, Instant when, c
     return tl::unexpected(Misfit::kElsewhere);
   const double bend = std::max(way.bend.value_or(0), stated ? approach.bend : 0);
   const LookAhead ahead = known ? kKnown : look_ahead_for(candidate, seen, own, approach);
-  if (seen.corner - bend - seen.us.north > look_ahead(own, ahead) || std::abs(seen.to_corner) - bend > kSightMax)
+  if (seen.corner - bend - seen.us.north > look_ahead(own, ahead) ||
+      std::abs(seen.to_corner) - bend > kSightMax)
     return tl::unexpected(Misfit::kElsewhere);
 
   const bool likely = is_at_a_junction(candidate) || we_signal(approach);
   const Level level = compare_levels(candidate, own, seen, likely ? kAtLikelyJunction : kOnOpenRoad);
   if (level == Level::kOther) return tl::unexpected(Misfit::kOtherLevel);
-  const bool on_our_exit = static_cast<double>(approach.turn.value_or(Turn::kStraight)) * seen.camera.east > 0;
-  const bool at_stated = stated && (on_our_exit || seen.to_corner >= 0) && std::abs(seen.to_corner) - bend <= kExitMax;
-  if ((!at_stated && !reaches_our_line(candidate, when, seen, way, approach)) || (!known && error > kNextStreet / 2))
+  const bool on_our_exit =
+      static_cast<double>(approach.turn.value_or(Turn::kStraight)) * seen.camera.east > 0;
+  const bool at_stated =
+      stated && (on_our_exit || seen.to_corner >= 0) && std::abs(seen.to_corner) - bend <= kExitMax;
+  if ((!at_stated && !reaches_our_line(candidate, when, seen, way, approach)) ||
+      (!known && error > kNextStreet / 2))
     return tl::unexpected(Misfit::kUnconnected);
   // A roadside camera with no altitude was enrolled as having no road over or under it.
   if (known || level == Level::kSame || (seen.roadside && !camera.altitude)) return seen;
@@ -218,7 +226,8 @@ tl::expected<Sighting, Misfit> sight(const Candidate& candidate, Instant when, c
   seen.corner = seen.camera.north + seen.to_corner * way.north;
   if (!is_before_us(seen, approach) || leaves_the_other_way(seen, approach)) return elsewhere;
   if (!shown) return prove(candidate, when, seen, own, approach);
-  if (compare_levels(candidate, own, seen, kOnOpenRoad) == Level::kOther) return tl::unexpected(Misfit::kOtherLevel);
+  if (compare_levels(candidate, own, seen, kOnOpenRoad) == Level::kOther)
+    return tl::unexpected(Misfit::kOtherLevel);
   if (std::abs(seen.to_corner) > kSightKept ||
       seen.corner - seen.us.north > kSightKept + look_ahead(own, kKnown))
     return elsewhere;

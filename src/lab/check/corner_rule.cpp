@@ -24,7 +24,8 @@ std::optional<size_t> track_of(const Scene& scene, std::optional<CarId> camera) 
 // frame stays until the next, or until the display blanks.
 CornerVerdict judge_screen(const Convoy& convoy, const Scene& scene) {
   CornerJudge judge(scene);
-  for (Instant at = scene.at + Scene::kStep; at <= std::min(scene.until, Instant{convoy.run().duration}); at += Scene::kStep) {
+  for (Instant at = scene.at + Scene::kStep; at <= std::min(scene.until, Instant{convoy.run().duration});
+       at += Scene::kStep) {
     const Shown* shown = last_by(convoy.all<Shown>(), at);
     const Picked* label = shown != nullptr ? last_by(convoy.all<Picked>(), shown->at) : nullptr;
     const Picked* picked = last_by(convoy.all<Picked>(), at);
@@ -40,7 +41,8 @@ CornerVerdict judge_picks(const Convoy& convoy, const Scene& scene) {
   CornerJudge judge(scene);
   for (Instant at = scene.at + Scene::kStep; at <= scene.enters; at += Scene::kStep) {
     const Picked* picked = last_by(convoy.all<Picked>(), at);
-    judge.see(at, picked != nullptr ? track_of(scene, picked->camera) : std::nullopt, picked != nullptr && picked->looks_right);
+    judge.see(at, picked != nullptr ? track_of(scene, picked->camera) : std::nullopt,
+              picked != nullptr && picked->looks_right);
   }
   return judge.verdict();
 }
@@ -55,7 +57,8 @@ void measure_changes(const Convoy& convoy, CornerSums& sums) {
     const auto first = std::ranges::lower_bound(shown, picks[i].at, {}, &Shown::at);
     const auto own = std::ranges::find(first, shown.end(), picks[i].camera, &Shown::sender);
     if (own == shown.end() || (i + 1 < picks.size() && own->at > picks[i + 1].at)) continue;
-    if (own != shown.begin() && std::prev(own)->sender == before && picks[i].at - std::prev(own)->at < kBlankAfter)
+    if (own != shown.begin() && std::prev(own)->sender == before &&
+        picks[i].at - std::prev(own)->at < kBlankAfter)
       sums.changes.add(own->at - std::prev(own)->at);
     else
       sums.joins.add(own->at - picks[i].at);
@@ -71,7 +74,9 @@ void check_corners(const Convoy& convoy, Findings& findings) {
   for (const Scene& scene : convoy.all<Scene>()) {
     const auto has_steps = [](const Track& track) { return !track.steps.empty(); };
     // A viewer that restarts records its drive again.
-    if (std::exchange(judged, scene.at) == scene.at || scene.tracks.empty() || !std::ranges::all_of(scene.tracks, has_steps)) continue;
+    if (std::exchange(judged, scene.at) == scene.at || scene.tracks.empty() ||
+        !std::ranges::all_of(scene.tracks, has_steps))
+      continue;
     const CornerVerdict verdict = judge_screen(convoy, scene);
     const bool due = verdict.due && scene.enters <= Instant{convoy.run().duration};
     ++sums.drives;
@@ -81,9 +86,11 @@ void check_corners(const Convoy& convoy, Findings& findings) {
     sums.wrong += !verdict.wrong.empty();
     const std::string viewer = convoy.name_of(scene.car);
     if (!verdict.wrong.empty())
-      findings.violate(kWrongCorner, verdict.wrong_at, fmt::format("{} showed a camera on another road ({})", viewer, verdict.wrong));
+      findings.violate(kWrongCorner, verdict.wrong_at,
+                       fmt::format("{} showed a camera on another road ({})", viewer, verdict.wrong));
     if (verdict.mislabelled_at != kNever)
-      findings.violate(kCornerMislabelled, verdict.mislabelled_at, fmt::format("{} said that its camera looked the other way", viewer));
+      findings.violate(kCornerMislabelled, verdict.mislabelled_at,
+                       fmt::format("{} said that its camera looked the other way", viewer));
   }
   measure_changes(convoy, sums);
 }

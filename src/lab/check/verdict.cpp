@@ -132,7 +132,8 @@ std::string write_verdict(const Json& summary) {
   out += describe_outcome(summary["frames"]) + "\n" + list_reasons(summary["frames"]);
   if (const Json corners = summary.value("corners", Json()); !corners.is_null())
     out += fmt::format(
-        "A view round a corner was due in {} of {}. Its camera was picked 3 s before the corner in {}, and was on "
+        "A view round a corner was due in {} of {}. Its camera was picked 3 s before the corner in {}, and "
+        "was on "
         "the screen then in {}. A camera on another road was shown in {}.\n",
         count(corners["due"]), counted(corners["drives"], "drive"), count(corners["picked_in_time"]),
         count(corners["shown_in_time"]), count(corners["wrong"]));

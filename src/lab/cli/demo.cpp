@@ -1,4 +1,5 @@
-// `sidelink demo`: two convoys, a blind corner and three relays on real processes, with a live page and a video.
+// `sidelink demo`: two convoys, a blind corner and three relays on real processes, with a live page and a
+// video.
 #include "base/file.h"
 #include "cli/lab.h"
 #include "lab/cli/real_time.h"
@@ -24,11 +25,12 @@ Result<int> conclude(const Settings& settings, Film& film, LivePage& page) {
   const std::filesystem::path corner = std::filesystem::absolute(settings.folder / Film::kCornerFile);
   const Result<std::string> html = read_file(report);
   if (!html) return fail(html.error());
-  page.show("verdict", {{"passed", judgement->passed},
-                        {"text", judgement->verdict},
-                        {"report", page.serve_report(*html)},
-                        {"files", fmt::format("The report is kept as {}, these four views as {}, and the corner as {}.",
-                                              report.string(), video.string(), corner.string())}});
+  page.show("verdict",
+            {{"passed", judgement->passed},
+             {"text", judgement->verdict},
+             {"report", page.serve_report(*html)},
+             {"files", fmt::format("The report is kept as {}, these four views as {}, and the corner as {}.",
+                                   report.string(), video.string(), corner.string())}});
   const Result<uint64_t> left_out = film.finish();
   if (!left_out) return fail(left_out.error());
   fmt::print("Video:  {}\nCorner: {}\nReport: {}\n", video.string(), corner.string(), report.string());

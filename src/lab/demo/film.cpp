@@ -71,7 +71,8 @@ void Film::publish_corner(RunTime time) {
   if (!screen) return;
   const Drive& drive = laps_.at(time);
   const double seconds = laps_.seconds_into(time);
-  const std::string when = seconds < drive.enters_s ? fmt::format("{:.1f} s to the corner", drive.enters_s - seconds) : "";
+  const std::string when =
+      seconds < drive.enters_s ? fmt::format("{:.1f} s to the corner", drive.enters_s - seconds) : "";
   const auto picture = std::make_shared<const media::Picture>(side_by_side(
       {{"Windscreen", when, &windscreen_.draw(drive, 0, seconds)}, {"Corner view", "", &*screen}}));
   page_.show(LivePage::kCorner, picture);

@@ -1,4 +1,5 @@
-// Follows the cars' picture taps, and gives each frame's comparison and the corner to the live page and to video files.
+// Follows the cars' picture taps, and gives each frame's comparison and the corner to the live page and to
+// video files.
 #pragma once
 
 #include <thread>

@@ -33,8 +33,17 @@ Result<Scenario> make_scenario(const Settings& settings, uint32_t cores) {
   const media::PictureSize at_corner = cores >= kCoresForFullSize ? kSizeSmall : kSizeLeast;
   Group corner = both;
   corner.cars = 3;
-  corner.video = {.bitrate_mbps = 2, .file = kDrawnRoad, .width = static_cast<uint32_t>(at_corner.width), .height = static_cast<uint32_t>(at_corner.height)};
-  corner.corner = {.layout = Layout::kTee, .cameras = {Role::kRoadside, Role::kTurned}, .degrees = {85, 95}, .speed_kmh = {28, 36}, .hidden_range_m = {150, 200}, .corner_at_s = 9, .every_s = 14};
+  corner.video = {.bitrate_mbps = 2,
+                  .file = kDrawnRoad,
+                  .width = static_cast<uint32_t>(at_corner.width),
+                  .height = static_cast<uint32_t>(at_corner.height)};
+  corner.corner = {.layout = Layout::kTee,
+                   .cameras = {Role::kRoadside, Role::kTurned},
+                   .degrees = {85, 95},
+                   .speed_kmh = {28, 36},
+                   .hidden_range_m = {150, 200},
+                   .corner_at_s = 9,
+                   .every_s = 14};
   Scenario scenario{.name = "demo",
                     .duration_s = static_cast<double>(std::max(settings.duration_s, settings.watched_s)),
                     .groups = {both, both, corner}};

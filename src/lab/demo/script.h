@@ -23,9 +23,9 @@ struct Settings {
   uint32_t watched_s = 300;  // the most that a browser can keep it going
 };
 
-// Two convoys on the reference street, of which the second has resends, and a blind corner, for as long as the demo could last.
-// Collision bursts come only from the tour and the buttons, so that each has a label on the page. The picture
-// is sized for the cores.
+// Two convoys on the reference street, of which the second has resends, and a blind corner, for as long as
+// the demo could last. Collision bursts come only from the tour and the buttons, so that each has a label on
+// the page. The picture is sized for the cores.
 Result<Scenario> make_scenario(const Settings& settings, uint32_t cores);
 
 // One sentence on what is streamed, which says so if the picture was made smaller.

@@ -45,7 +45,8 @@ struct StreetView::Column {
   Offset at(double depth) const { return eye + ray * depth; }
   double height_at(int row, double depth) const { return kEyeHeight + (horizon - row - 0.5) * depth / focus; }
   int row_of(double height, double depth) const {
-    return static_cast<int>(std::clamp(std::round(horizon + (kEyeHeight - height) * focus / depth), 0.0, 2 * horizon));
+    return static_cast<int>(
+        std::clamp(std::round(horizon + (kEyeHeight - height) * focus / depth), 0.0, 2 * horizon));
   }
   Rgb& operator[](int row) const { return top[static_cast<ptrdiff_t>(row) * stride]; }
 
@@ -57,7 +58,8 @@ struct StreetView::Column {
   Offset ray;
 };
 
-StreetView::StreetView(media::PictureSize size) : pixels_(static_cast<size_t>(size.width) * size.height), picture_(size) {}
+StreetView::StreetView(media::PictureSize size)
+    : pixels_(static_cast<size_t>(size.width) * size.height), picture_(size) {}
 
 void StreetView::survey(const Drive& drive) {
   constexpr int kReach = static_cast<int>(kStreetWidth) + 3;
@@ -100,7 +102,11 @@ void StreetView::draw_ground(Column& column) {
     const double depth = std::min(kFarthest, kEyeHeight * column.focus / (row - horizon + 0.5));
     const double aside = from_road(column.at(depth));
     const bool line = aside > kKerb - 0.45 && aside < kKerb - 0.3;
-    column[row] = hazy(line ? 0xf0f0f0 : aside < kKerb ? 0x5c5f66 : aside < kKerb + 0.25 ? 0x85827c : 0xaaa69c, depth);
+    column[row] = hazy(line                   ? 0xf0f0f0
+                       : aside < kKerb        ? 0x5c5f66
+                       : aside < kKerb + 0.25 ? 0x85827c
+                                              : 0xaaa69c,
+                       depth);
   }
 }
 
@@ -116,8 +122,8 @@ double StreetView::draw_house(Column& column) {
   const bool faces_east = std::abs(from_road(wall + Offset{0.5, 0}) - from_road(wall - Offset{0.5, 0})) >
                           std::abs(from_road(wall + Offset{0, 0.5}) - from_road(wall - Offset{0, 0.5}));
   const double along = faces_east ? wall.north : wall.east;
-  const uint64_t house = mix(static_cast<uint64_t>(along / kHouseWidth + kHalfTown) * 4 + (faces_east ? 2 : 0) +
-                             ((faces_east ? wall.east : wall.north) > 0 ? 1 : 0));
+  const uint64_t house = mix(static_cast<uint64_t>(along / kHouseWidth + kHalfTown) * 4 +
+                             (faces_east ? 2 : 0) + ((faces_east ? wall.east : wall.north) > 0 ? 1 : 0));
   const double roof = kStorey * static_cast<double>(2 + house / 8 % 3) + 0.5;
   const Rgb plain = hazy(blend(kWalls[house % kWalls.size()], 0, faces_east ? 0.2 : 0), depth);
   const Rgb glass = hazy(0x34465a, depth);
@@ -142,7 +148,8 @@ void StreetView::draw_vehicle(Column& column, const Vehicle& vehicle, double hid
   if (!(depth > 1 && depth < std::min({end_out, side_out, hidden_from}))) return;
   const bool side = side_in > end_in;
   const Offset hit = eye + column.ray * depth;
-  const double outward = std::abs(side ? hit.along(way) / vehicle.length : hit.right_of(way) / vehicle.width) * 2;
+  const double outward =
+      std::abs(side ? hit.along(way) / vehicle.length : hit.right_of(way) / vehicle.width) * 2;
   const bool lorry = vehicle.height > 2;
   const bool cabin = lorry ? hit.along(way) > vehicle.length / 2 - 1.4 : !side || outward < 0.55;
   const double roof = lorry || cabin ? vehicle.height : 0.9;
@@ -150,7 +157,8 @@ void StreetView::draw_vehicle(Column& column, const Vehicle& vehicle, double hid
     const double share = column.height_at(row, depth) / vehicle.height;
     Rgb colour = blend(vehicle.paint, 0, side ? 0.15 : 0);
     if (cabin && share > 0.62 && share < 0.9 && (side || outward < 0.88)) colour = 0x27384a;
-    if (!side && share > 0.3 && share < 0.42 && outward > 0.55) colour = hit.along(way) > 0 ? 0xfffbe0 : 0xe8281e;
+    if (!side && share > 0.3 && share < 0.42 && outward > 0.55)
+      colour = hit.along(way) > 0 ? 0xfffbe0 : 0xe8281e;
     if (share < 0.18 && std::abs(outward - (side ? 0.62 : 0.82)) > 0.17) continue;
     column[row] = hazy(share < 0.18 ? 0x141414 : colour, depth);
   }
@@ -163,15 +171,20 @@ const media::Picture& StreetView::draw(const Drive& drive, size_t actor, double 
   for (size_t other = 0; other < drive.actors.size(); ++other)
     if (const Actor& it = drive.actors[other]; other != actor && !it.roadside && it.raised == 0)
       vehicles.push_back({.spot = it.run.at(seconds), .paint = kPaints[other % kPaints.size()]});
-  if (drive.lorry)
-    vehicles.push_back({drive.lorry->at(seconds), 8, 2.4, 3.3, 0xc4302b});
-  std::ranges::sort(vehicles, std::greater{}, [&](const Vehicle& each) { return (each.spot.place - eye.place).length(); });
+  if (drive.lorry) vehicles.push_back({drive.lorry->at(seconds), 8, 2.4, 3.3, 0xc4302b});
+  std::ranges::sort(vehicles, std::greater{},
+                    [&](const Vehicle& each) { return (each.spot.place - eye.place).length(); });
 
   const int width = picture_.width();
   for (int x = 0; x < width; ++x) {
     const double focus = kFocus * width;
-    Column column{&pixels_[x], width, picture_.height() / 2.0, focus, eye.place,
-                  direction_of(eye.heading) + direction_of(eye.heading + 90) * ((x + 0.5 - width / 2.0) / focus)};
+    Column column{
+        &pixels_[x],
+        width,
+        picture_.height() / 2.0,
+        focus,
+        eye.place,
+        direction_of(eye.heading) + direction_of(eye.heading + 90) * ((x + 0.5 - width / 2.0) / focus)};
     draw_ground(column);
     const double house = draw_house(column);
     for (const Vehicle& vehicle : vehicles) draw_vehicle(column, vehicle, house);

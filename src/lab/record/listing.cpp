@@ -45,7 +45,8 @@ constexpr std::array kRecordNames{"source_started",
                                   "kept_entry",
                                   "skipped",
                                   "air",
- "scene", "picked"};
+                                  "scene",
+                                  "picked"};
 
 template <typename Kind, size_t N>
 const char* pick(Kind kind, const std::array<const char*, N>& names) {

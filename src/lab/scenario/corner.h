@@ -39,10 +39,24 @@ enum class Role : uint8_t {
   kDeadEnd,
   kRoadsideAtDeadEnd,
 };
-inline const std::vector<std::string_view> kRoleNames{
-    "useful",   "roadside", "turned", "stopped",  "crossing",           "waiting",
-    "oncoming", "circling", "decoy",  "bridge",   "roadside_on_bridge", "parallel",
-    "roadside_on_parallel", "off_parallel", "parked", "behind", "dead_end", "roadside_at_dead_end"};
+inline const std::vector<std::string_view> kRoleNames{"useful",
+                                                      "roadside",
+                                                      "turned",
+                                                      "stopped",
+                                                      "crossing",
+                                                      "waiting",
+                                                      "oncoming",
+                                                      "circling",
+                                                      "decoy",
+                                                      "bridge",
+                                                      "roadside_on_bridge",
+                                                      "parallel",
+                                                      "roadside_on_parallel",
+                                                      "off_parallel",
+                                                      "parked",
+                                                      "behind",
+                                                      "dead_end",
+                                                      "roadside_at_dead_end"};
 
 constexpr bool has_place_for(Layout layout, Role role) {
   using enum Role;

@@ -168,7 +168,8 @@ void check_channel(const TomlTable& table, const Group& group) {
 }
 
 std::vector<Role> read_roles(const TomlTable& table, Layout layout) {
-  if (!table.has("cameras")) return {layout == Layout::kStraight ? Role::kDecoy : Role::kUseful, Role::kDecoy};
+  if (!table.has("cameras"))
+    return {layout == Layout::kStraight ? Role::kDecoy : Role::kUseful, Role::kDecoy};
   std::vector<Role> roles;
   for (const std::string& name : table.texts("cameras")) {
     const auto found = std::ranges::find(kRoleNames, name);
@@ -176,7 +177,8 @@ std::vector<Role> read_roles(const TomlTable& table, Layout layout) {
     if (found == kRoleNames.end())
       table.reject("cameras", fmt::format("'{}' is none of {}", name, fmt::join(kRoleNames, ", ")));
     else if (!has_place_for(layout, roles.back()))
-      table.reject("cameras", fmt::format("the layout '{}' has no place for '{}'", kLayoutNames[raw(layout)], name));
+      table.reject("cameras",
+                   fmt::format("the layout '{}' has no place for '{}'", kLayoutNames[raw(layout)], name));
   }
   if (roles.empty() || roles.size() > kCornerCamerasMax)
     table.reject("cameras", fmt::format("must name from 1 to {}", kCornerCamerasMax));

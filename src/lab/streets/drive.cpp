@@ -66,16 +66,20 @@ double Drive::range_used(size_t from, size_t to, double seconds) const {
 
 record::Scene Drive::scene(double from_s, Instant zero, std::span<const CarId> cars) const {
   const auto at = [&](double seconds) { return zero + from_seconds(seconds); };
-  record::Scene scene{at(from_s), cars[0], at(enters_s), at(leaves_s), at(ends_s), static_cast<double>(turn),
+  record::Scene scene{at(from_s),       cars[0],    at(enters_s),
+                      at(leaves_s),     at(ends_s), static_cast<double>(turn),
                       road_of(our_road)};
   for (const Path& road : next_roads) scene.next_roads.push_back(road_of(road));
   for (const Path& road : later_roads) scene.later_roads.push_back(road_of(road));
   for (size_t actor = 0; actor < actors.size(); ++actor) {
     const Actor& it = actors[actor];
-    record::Track& track = scene.tracks.emplace_back(record::Track{cars[actor], std::string(it.role), it.raised != 0});
-    for (Duration time = from_seconds(from_s); time <= from_seconds(std::max(ends_s, leaves_s)); time += record::Scene::kStep) {
+    record::Track& track =
+        scene.tracks.emplace_back(record::Track{cars[actor], std::string(it.role), it.raised != 0});
+    for (Duration time = from_seconds(from_s); time <= from_seconds(std::max(ends_s, leaves_s));
+         time += record::Scene::kStep) {
       const Spot spot = it.run.at(to_seconds(time));
-      track.steps.push_back({{spot.place.east, spot.place.north}, spot.heading, range_used(0, actor, to_seconds(time)) < 1});
+      track.steps.push_back(
+          {{spot.place.east, spot.place.north}, spot.heading, range_used(0, actor, to_seconds(time)) < 1});
     }
   }
   return scene;

@@ -58,7 +58,7 @@ struct Drive {
   Path our_road;
   std::vector<Path> next_roads;   // that we are about to enter or cross
   std::vector<Path> later_roads;  // that run beside ours, and so cross the road that we turn into
-  std::optional<Run> lorry;  // It has no camera, and comes toward the first one along the next road.
+  std::optional<Run> lorry;       // It has no camera, and comes toward the first one along the next road.
   double enters_s = 0;            // when we come to the corner
   double leaves_s = 0;
   double ends_s = 0;

@@ -57,10 +57,12 @@ bool CornerJudge::sees_next_road(size_t track, Instant at) const {
   const Step& camera = step_of(track, at);
   const Offset way = direction_of(camera.heading);
   const double spread = std::tan(to_radians(kHalfView));
-  const auto in_view = [&](const Offset& apart) { return std::abs(apart.right_of(way)) < spread * apart.along(way); };
+  const auto in_view = [&](const Offset& apart) {
+    return std::abs(apart.right_of(way)) < spread * apart.along(way);
+  };
   return is_on_ours(track, at) && std::ranges::any_of(scene_.next_roads, [&](const Road& road) {
-    return any_point(road, camera.place.offset(), kSight, in_view);
-  });
+           return any_point(road, camera.place.offset(), kSight, in_view);
+         });
 }
 
 // It is on the next road and near the corner, it looks across our way, and it does not drive off down the arm

@@ -24,7 +24,8 @@ const Drive& Laps::at(RunTime time) {
 }
 
 double Laps::hidden_share(uint32_t a, uint32_t b, RunTime time) {
-  return std::clamp((at(time).range_used(actor_at(a), actor_at(b), seconds_into(time)) - 1) / kFadesOver, 0.0, 1.0);
+  return std::clamp((at(time).range_used(actor_at(a), actor_at(b), seconds_into(time)) - 1) / kFadesOver, 0.0,
+                    1.0);
 }
 
 }  // namespace sidelink::lab

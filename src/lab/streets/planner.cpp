@@ -78,7 +78,9 @@ class Planner {
   using enum Role;
 
   double town_speed() { return draws_.within(spec_.speed_kmh) / 3.6; }
-  double draw(const Range& given, const Range& usual) { return draws_.within(given.high > 0 ? given : usual); }
+  double draw(const Range& given, const Range& usual) {
+    return draws_.within(given.high > 0 ? given : usual);
+  }
   Path lane_of(const Path& street) const { return street.aside(side_ * kLane / 2); }
   void add(std::string_view role, const Run& run, double raised = 0) {
     drive_.actors.push_back({role, run, raised});
@@ -96,22 +98,30 @@ class Planner {
   void lay_out() {
     using enum Layout;
     const auto has_room = [&] {
-      return std::ranges::all_of(spec_.cameras, [&](Role role) { return has_place_for(drive_.layout, role); });
+      return std::ranges::all_of(spec_.cameras,
+                                 [&](Role role) { return has_place_for(drive_.layout, role); });
     };
     do {
       const double kind = draws_.between(0, 1);
-      const Layout drawn = kind < 0.5 ? (draws_.chance(0.35) ? kTee : kCrossing) : kind < 0.8 ? kBend : kind < 0.9 ? kRoundabout : kStraight;
+      const Layout drawn = kind < 0.5   ? (draws_.chance(0.35) ? kTee : kCrossing)
+                           : kind < 0.8 ? kBend
+                           : kind < 0.9 ? kRoundabout
+                                        : kStraight;
       drive_.layout = spec_.layout == kAny ? drawn : spec_.layout;
     } while (spec_.layout == kAny && !has_room());
     const Layout layout = drive_.layout;
-    layout == kBend ? bend() : layout == kRoundabout ? roundabout() : layout == kStraight ? no_corner() : crossing();
+    layout == kBend         ? bend()
+    : layout == kRoundabout ? roundabout()
+    : layout == kStraight   ? no_corner()
+                            : crossing();
   }
 
   // It passes the corner just before we get there.
   void add_lorry() {
     const Path& road = drive_.next_roads[0];
     const Spot camera = drive_.actors[1].run.at(drive_.enters_s - 3);
-    const bool same_way = std::abs(turn_between(camera.heading, road.at(road.metres_to(camera.place)).heading)) < 90;
+    const bool same_way =
+        std::abs(turn_between(camera.heading, road.at(road.metres_to(camera.place)).heading)) < 90;
     const Path lane = lane_of(same_way ? road.reversed() : road);
     drive_.lorry = Run(lane, 7).passing(lane.metres_to({}), drive_.enters_s - 0.5);
   }
@@ -130,7 +140,8 @@ class Planner {
     using enum Told;
     const double kind = draws_.between(0, 1);
     drive_.turn = degrees < 0 ? car::Turn::kLeft : degrees > 0 ? car::Turn::kRight : car::Turn::kStraight;
-    drive_.told = spec_.told != kAny ? spec_.told : kind < 0.25                ? kRoute
+    drive_.told = spec_.told != kAny         ? spec_.told
+                  : kind < 0.25              ? kRoute
                   : !indicates || kind < 0.6 ? kNothing
                   : kind < 0.8               ? kTurn
                                              : kTurnAndMetres;
@@ -184,7 +195,8 @@ class Planner {
       const double line = kArm - draws_.between(7, 12);
       add(role, Run(across, town_speed(), line).passing(line, drive_.enters_s - draws_.between(3, 35)));
     } else if (role == kRoadside) {
-      roadside(role, street_through({}, arm).at(kArm + draws_.between(-25, 5)), {{0, -8}, 0}, 0, draws_.chance(0.3));
+      roadside(role, street_through({}, arm).at(kArm + draws_.between(-25, 5)), {{0, -8}, 0}, 0,
+               draws_.chance(0.3));
     } else {
       const double same = our_arm != 0 ? our_arm : arm;
       const Path way = taking(same);
@@ -207,10 +219,12 @@ class Planner {
     add_useful_ = [=, this](Role asked) {
       const Role role = pick(asked, {{0.7, kTurned}, {0.85, kOncoming}, {1, kRoadside}});
       if (role == kRoadside)
-        return roadside(role, road.at(begins + length * draws_.between(0.4, 1)), road.at(begins), 0, draws_.chance(0.3));
+        return roadside(role, road.at(begins + length * draws_.between(0.4, 1)), road.at(begins), 0,
+                        draws_.chance(0.3));
       if (role != kOncoming) return turned(asked, lane, lane.metres_to(exit));
       const Path back = lane_of(road.reversed());
-      add(role, Run(back, town_speed()).passing(back.metres_to(exit), drive_.enters_s + draws_.between(-3, 1)));
+      add(role,
+          Run(back, town_speed()).passing(back.metres_to(exit), drive_.enters_s + draws_.between(-3, 1)));
     };
   }
 
@@ -237,7 +251,8 @@ class Planner {
       if (pick(asked, {{0.3, kRoadside}, {1, kCircling}}) == kRoadside)
         return roadside(kRoadside, street_through({}, heading).at(kArm - radius - draws_.between(3, 15)),
                         {{0, straight - kArm}, 0}, 0, false);
-      add(kCircling, Run(round(heading), town_speed()).passing(straight, drive_.enters_s + draws_.between(-4, 0)));
+      add(kCircling,
+          Run(round(heading), town_speed()).passing(straight, drive_.enters_s + draws_.between(-4, 0)));
     };
   }
 
@@ -258,7 +273,13 @@ class Planner {
     drive_.later_roads.push_back(parallel);
     const Path bridge = street_through({0, -before}, draws_.sign() * draws_.between(60, 120));
     const double raised = draws_.sign() * draws_.between(6, 9);
-    const Role role = pick(asked, {{0.2, kBridge}, {0.25, kRoadsideOnBridge}, {0.45, kParallel}, {0.5, kRoadsideOnParallel}, {0.75, kOffParallel}, {0.85, kParked}, {1, kBehind}});
+    const Role role = pick(asked, {{0.2, kBridge},
+                                   {0.25, kRoadsideOnBridge},
+                                   {0.45, kParallel},
+                                   {0.5, kRoadsideOnParallel},
+                                   {0.75, kOffParallel},
+                                   {0.85, kParked},
+                                   {1, kBehind}});
     if (role == kBridge) return add(role, Run(lane_of(bridge), town_speed()).passing(kArm, near_s), raised);
     if (role == kRoadsideOnBridge)  // for the drivers on a ramp beside our road
       return roadside(role, bridge.at(kArm + draws_.between(-15, 5)), {beside, 0}, raised, true);
@@ -268,7 +289,9 @@ class Planner {
       const double heading = parallel.at(0).heading;
       const double away = turn_between(heading, beside.east < 0 ? -90 : 90);
       const double stops = draws_.chance(0.5) ? kArm + draws_.between(10, 30) : INFINITY;
-      return add(role, Run(lane_of(turning_at(beside, heading, away, 9)), town_speed(), stops).passing(kArm, near_s - 3));
+      return add(
+          role,
+          Run(lane_of(turning_at(beside, heading, away, 9)), town_speed(), stops).passing(kArm, near_s - 3));
     }
     const Path same = lane_of(Path({{0, -kArm}, 0}).straight(kArm - before));
     if (role == kParked) return add(role, Run(same.aside(side_ * 3), 9, same.length() - 1).passing(0, -100));
@@ -279,20 +302,23 @@ class Planner {
   void dead_end(Role role) {
     if (drive_.layout == Layout::kTee && role == kDeadEnd) {
       const Path behind = street_through({0, draws_.between(25, 50)}, draws_.sign() * 90);
-      return add(role, Run(lane_of(behind), town_speed()).passing(kArm, drive_.enters_s + draws_.between(-2, 2)));
+      return add(role,
+                 Run(lane_of(behind), town_speed()).passing(kArm, drive_.enters_s + draws_.between(-2, 2)));
     }
     const Offset beside{draws_.sign() * draws_.between(18, 60), -draws_.between(100, 160)};
     const double heading = beside.east < 0 ? 90 : -90;
     drive_.later_roads.push_back(street_through(beside, 0));
     if (role == kRoadsideAtDeadEnd)
-      return roadside(role, street_through(beside, heading).at(kArm - draws_.between(5, 25)), {beside - Offset{0, 8}, 0}, 0, false);
+      return roadside(role, street_through(beside, heading).at(kArm - draws_.between(5, 25)),
+                      {beside - Offset{0, 8}, 0}, 0, false);
     const Path way = turning_at(beside, heading, draws_.sign() * 90, 9);
-    add(role, Run(lane_of(way), town_speed()).passing(kArm, when_before(-beside.north) + draws_.between(-3, 1)));
+    add(role,
+        Run(lane_of(way), town_speed()).passing(kArm, when_before(-beside.north) + draws_.between(-3, 1)));
   }
 
   const CornerSpec& spec_;
   Draws draws_;
-  Draws extras_;  // for what does not change the streets or the traffic
+  Draws extras_;                 // for what does not change the streets or the traffic
   double side_ = draws_.sign();  // of the road, on which cars drive
   Drive drive_;
   std::function<void(Role)> add_useful_;  // none if there is no corner

@@ -84,7 +84,8 @@ bool Replay::step() {
   for (size_t actor = 0; actor < units_.size(); ++actor) {
     Unit& unit = units_[actor];
     unit.new_fix.reset();
-    if ((time_ + unit.phase) % (1000ms / drive_.gnss.fixes_per_s) == 0us || drive_.actors[actor].roadside) place(actor);
+    if ((time_ + unit.phase) % (1000ms / drive_.gnss.fixes_per_s) == 0us || drive_.actors[actor].roadside)
+      place(actor);
     if (actor == 0) continue;
     if ((time_ + 3 * unit.phase) % kOfferGap == 0us && unit.fixes.newest() && !draws_.chance(kOffersLost) &&
         in_range(actor)) {

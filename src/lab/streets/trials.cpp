@@ -10,7 +10,8 @@ namespace sidelink::lab {
 CornerVerdict judge_corner(const Drive& drive) {
   constexpr Duration kJoining = 300ms;
   Replay replay(drive);
-  const record::Scene scene = drive.scene(replay.seconds(), replay.now() + Replay::kRunUp, std::vector<CarId>(drive.actors.size()));
+  const record::Scene scene =
+      drive.scene(replay.seconds(), replay.now() + Replay::kRunUp, std::vector<CarId>(drive.actors.size()));
   CornerJudge judge(scene);
   car::CornerView view;
   constexpr CarId kNobody{};

@@ -53,7 +53,8 @@ struct CarContext {
     overlay.coverage = markings[sender].of(coverage, now);
     media::draw_overlay(picture, overlay);
     markings[sender].note_shown(now, now);
-    overlay.corner ? publish_at_corner(picture) : options.on_picture(plan.id, sender, number, picture, repaired);
+    overlay.corner ? publish_at_corner(picture)
+                   : options.on_picture(plan.id, sender, number, picture, repaired);
   }
   void publish_at_corner(const media::Picture& picture) const {
     options.on_picture(plan.id, plan.id, corner_pictures++, picture, false);

@@ -25,10 +25,16 @@ auto in_background(Work work) {
 // The drawn road of a car at a corner is what its camera sees there.
 class StreetPictures final : public media::PictureSource {
  public:
-  StreetPictures(const CarContext& context, const CarPlace& place, media::PictureSize size, std::shared_ptr<const RunTime> time)
-      : laps_(context.scenario, place.convoy), actor_(laps_.actor_at(place.position)), view_(size), time_(std::move(time)) {}
+  StreetPictures(const CarContext& context, const CarPlace& place, media::PictureSize size,
+                 std::shared_ptr<const RunTime> time)
+      : laps_(context.scenario, place.convoy),
+        actor_(laps_.actor_at(place.position)),
+        view_(size),
+        time_(std::move(time)) {}
 
-  Result<const media::Picture*> read() override { return &view_.draw(laps_.at(*time_), actor_, laps_.seconds_into(*time_)); }
+  Result<const media::Picture*> read() override {
+    return &view_.draw(laps_.at(*time_), actor_, laps_.seconds_into(*time_));
+  }
 
  private:
   Laps laps_;
@@ -41,7 +47,10 @@ class ClipFootage final : public Footage {
  public:
   ClipFootage(const CarContext& context, std::unique_ptr<media::PictureSource> pictures,
               std::unique_ptr<media::TileEncoder> encoder, std::shared_ptr<RunTime> time_next)
-      : context_(context), pictures_(std::move(pictures)), encoder_(std::move(encoder)), time_next_(std::move(time_next)) {
+      : context_(context),
+        pictures_(std::move(pictures)),
+        encoder_(std::move(encoder)),
+        time_next_(std::move(time_next)) {
     read_ahead();
   }
 
@@ -106,7 +115,7 @@ class ClipFootage final : public Footage {
   std::unique_ptr<media::PictureSource> pictures_;
   std::unique_ptr<media::TileEncoder> encoder_;
   std::shared_ptr<RunTime> time_next_;  // of the picture that is read ahead
-  media::TileDecoder decoder_{1};  // it sees every frame
+  media::TileDecoder decoder_{1};       // it sees every frame
   PictureScorer scorer_;
 
   // Of the frame last encoded.

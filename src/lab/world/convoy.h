@@ -42,9 +42,7 @@ class EmulatedConvoy {
 
   // On a shared channel, the SharedRadio carries the direct datagrams, and makes these calls.
   void share(SharedRadio& radio) { shared_radio_ = &radio; }
-  bool are_linked(uint32_t a, uint32_t b) const {
-    return std::max(a, b) - std::min(a, b) <= group_.reach();
-  }
+  bool are_linked(uint32_t a, uint32_t b) const { return std::max(a, b) - std::min(a, b) <= group_.reach(); }
   double loss_chance(uint32_t position, RunTime time);  // on the street, between that car and its neighbour
   bool lost(uint32_t from, uint32_t to, RunTime time) { return channel_.conditions().lost(from, to, time); }
   // `heard` says for each position when it would arrive but for the street, or kEndOfTime.

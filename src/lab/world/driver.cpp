@@ -56,11 +56,14 @@ void Driver::advance(RunTime now) {
 void Driver::choose() {
   const Instant now = car_.now();
   view_.update(fixes_, car_.core().offers(now), now);
-  const auto shows = [&](const EmulatedScreen& each) { return each.sender() == picked_.camera && each.has_picture(); };
+  const auto shows = [&](const EmulatedScreen& each) {
+    return each.sender() == picked_.camera && each.has_picture();
+  };
   const bool has_picture = std::ranges::any_of(screens_, shows);
   show(switch_.look(view_, {picked_.camera, has_picture}, now));
   if (!context_.options.on_picture || (has_picture && picked_.camera)) return;
-  const media::PictureSize size{static_cast<int>(context_.video.width), static_cast<int>(context_.video.height)};
+  const media::PictureSize size{static_cast<int>(context_.video.width),
+                                static_cast<int>(context_.video.height)};
   const bool lost = picked_.camera && recorded(context_.host.now()) - picked_.at > node::kJoiningMax;
   context_.publish_at_corner(media::lost_view(size, lost ? "" : media::kNoCornerText));
 }
@@ -71,10 +74,12 @@ void Driver::note_frame(CarId sender) {
 
 void Driver::show(std::optional<CarId> camera) {
   const std::optional<car::Sighting> seen = camera ? view_.sighting(*camera) : std::nullopt;
-  const record::Picked picked{recorded(context_.host.now()), context_.plan.id, camera, seen && seen->looks > 0};
+  const record::Picked picked{recorded(context_.host.now()), context_.plan.id, camera,
+                              seen && seen->looks > 0};
   if (picked.camera != picked_.camera || picked.looks_right != picked_.looks_right)
     context_.recorder.add(picked_ = picked);
-  for (EmulatedScreen& screen : screens_) screen.want(screen.sender() == camera || screen.sender() == switch_.awaited());
+  for (EmulatedScreen& screen : screens_)
+    screen.want(screen.sender() == camera || screen.sender() == switch_.awaited());
   if (!camera) return;
   const node::Notes notes = node::notes_for(*camera, {.corner = seen}, SenderTrouble::kNone);
   context_.corner_labels = {.caption = notes.caption, .corner = notes.corner};

@@ -233,7 +233,8 @@ car::Mount read_mount(const TomlTable& file) {
       table.number("heading", TomlTable::kRequired)};
   if (table.has("altitude")) mount.altitude = table.number("altitude", 0);
   if (table.has("approach")) {
-    const std::vector<double> given = table.is_list("approach") ? table.numbers("approach") : std::vector<double>();
+    const std::vector<double> given =
+        table.is_list("approach") ? table.numbers("approach") : std::vector<double>();
     given.size() == 3 ? void(mount.approach = {{given[0], given[1]}, given[2]})
                       : table.reject("approach", "must be [latitude, longitude, heading]");
   }
