@@ -52,7 +52,7 @@ void measure_changes(const Convoy& convoy, CornerSums& sums) {
   const std::vector<Shown>& shown = convoy.all<Shown>();
   const std::vector<Picked>& picks = convoy.all<Picked>();
   for (size_t i = 0; i < picks.size(); ++i) {
-    const std::optional<CarId> before = i > 0 ? picks[i - 1].camera : std::nullopt;
+    const CarId before = i > 0 ? picks[i - 1].camera.value_or(picks[i].car) : picks[i].car;
     if (!picks[i].camera || picks[i].camera == before) continue;
     const auto first = std::ranges::lower_bound(shown, picks[i].at, {}, &Shown::at);
     const auto own = std::ranges::find(first, shown.end(), picks[i].camera, &Shown::sender);

@@ -3,6 +3,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <mutex>
 #include <thread>
 
 #include "media/sources/movie_writer.h"
