@@ -22,7 +22,7 @@ Drive with_camera_at(Place place, double heading, bool raised = false) {
 TEST(CornerRule, ACameraOnTheCrossStreetIsDueAndInTime) {
   Drive drive = with_camera_at({-15, 0}, 90);
   EXPECT_THAT(drive.broken(), nothing());
-  const Json corners = drive.judge().summary["corners"];
+  const auto corners = drive.judge().summary["corners"];
   EXPECT_EQ(corners["due"], 1);
   EXPECT_EQ(corners["shown_in_time"], 1);
 }
@@ -30,7 +30,7 @@ TEST(CornerRule, ACameraOnTheCrossStreetIsDueAndInTime) {
 TEST(CornerRule, OneWhoseFramesComeLaterIsPickedInTimeAndNotShownInTime) {
   Drive drive = with_camera_at({-15, 0}, 90);
   for (FrameNumber frame = 0; frame < 25; ++frame) drive.lose(frame);
-  const Json corners = drive.judge().summary["corners"];
+  const auto corners = drive.judge().summary["corners"];
   EXPECT_EQ(corners["picked_in_time"], 1);
   EXPECT_EQ(corners["shown_in_time"], 0);
 }

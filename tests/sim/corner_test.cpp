@@ -24,7 +24,9 @@ TEST(AtACorner, BuildingsThatHideACameraUntilTheCornerLeaveNoViewDue) {
   const check::Judgement run = at_corner("layout = 'tee', cameras = ['stopped'], hidden_range_m = [10, 10]");
   EXPECT_TRUE(run.passed) << run.verdict;
   EXPECT_EQ(run.summary["corners"]["due"], 0);
-  EXPECT_GT(run.summary["direct"]["loss"], 0.3);
+  const check::Judgement heard = at_corner("layout = 'tee', cameras = ['stopped']");
+  EXPECT_EQ(heard.summary["corners"]["due"], 3);
+  EXPECT_LT(run.summary["frames"]["shown"].get<int>(), heard.summary["frames"]["shown"].get<int>() / 2);
 }
 
 TEST(AtACorner, AViewerThatIsKilledOnItsWayChoosesAgain) {
