@@ -35,12 +35,11 @@ auto judge_all(const Options& options, const Judge& judge) {
 }
 
 void report_corners(const Options& options, size_t kind) {
-  const CornerSpec spec{
+  CornerSpec spec{
       .approach_enrolled = !options.no_approach, .gnss = kGnssKinds.at(kind), .corner_at_s = kDrawnCornerAt};
-  std::vector<Role> more;
-  if (options.dead_ends) more = {Role::kDeadEnd, Role::kRoadsideAtDeadEnd};
+  if (options.dead_ends) spec.cameras = {Role::kDeadEnd, Role::kRoadsideAtDeadEnd};
   const auto verdicts = judge_all(options, [&](uint64_t seed) {
-    const Drive drive = draw_corner(seed, spec, more);
+    const Drive drive = draw_corner(seed, spec);
     return std::tuple(seed, kLayoutNames[raw(drive.layout)], judge_corner(drive));
   });
   std::map<std::string, std::vector<uint64_t>> causes;
@@ -95,7 +94,7 @@ int main(int argc, char** argv) try {
   app.add_option("--gnss", options.gnss, "Only this kind")
       ->check(CLI::IsMember({"corrected", "ordinary", "scattered", "rough"}));
   app.add_flag("--dead-ends", options.dead_ends,
-               "Give each drive a car and a roadside camera on streets that end short of ours");
+               "Give each drive only a car and a roadside camera on streets that end short of ours");
   app.add_flag("--no-approach", options.no_approach, "Enrol roadside cameras without their approach");
   app.add_flag("--following", options.following, "Judge the car ahead, and not the corner");
   app.add_flag("--causes", options.causes, "List each kind of failure, with a seed");

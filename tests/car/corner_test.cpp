@@ -80,7 +80,7 @@ TEST(Corners, AStreetBehindTheHousesIsNotShownIfWeHaveSaidWhereWeTurn) {
 }
 
 TEST(Corners, NorIsACarThatDrivesPastOnItIfWeHaveNot) {
-  for (const double passes : {18, 19})
+  for (const double passes : {18, 19, 20, 21, 22})
     EXPECT_EQ(with(on(bend(8), 392, westward(0)), {"behind", lab::Run(westward(25), 10).passing(392, passes)})
                   .wrong,
               "");
@@ -120,7 +120,7 @@ TEST(Corners, FewDrawnDrivesShowAStreetThatEndsShortOfOurs) {
     wrong += !judge_corner(draw_corner(seed, {.cameras = {Role::kDeadEnd, Role::kRoadsideAtDeadEnd},
                                               .corner_at_s = kDrawnCornerAt}))
                   .wrong.empty();
-  EXPECT_LE(wrong, 10);
+  EXPECT_LE(wrong, 4);
 }
 
 // The benchmark has the rates. These bounds only catch a rule that has broken.

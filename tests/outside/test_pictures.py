@@ -86,7 +86,8 @@ class FarCars(SceneTest[Pictures]):
         picture = next(film.decoded(scene_folder(self.name) / "camera.h264", "-frames:v", "1"))
         other = bytearray(picture)
         other[400 * film.WIDTH + 600] ^= 64
-        for first, second in product((bytes, film.dimmed), repeat=2):
+        forms: list[Callable[[bytes], bytes]] = [bytes, film.dimmed]
+        for first, second in product(forms, repeat=2):
             self.screen[:] = [replace(self.screen[self.place], digest=Digest.of(first(picture)))]
             self.place = 0
             for shown, altered in (picture, False), (bytes(other), True):

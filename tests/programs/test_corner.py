@@ -102,16 +102,16 @@ class Corners(FleetTest):
         ours.stop()
         ours.start()
         stand(ours, 50, 15, 0, speed=9)
-        self.until_corner("it is not", lambda: stand(ours, 50, 15, 0), lambda now: "meets ours" in now["reason"]
-                          and "nothing shows" in now["reason"])
+        self.until_corner("it is not", lambda: stand(ours, 50, 15, 0),
+                          lambda now: "nothing shows" in (now["reason"] or ""))
 
     def test_on_a_full_channel_a_corner_goes_before_a_standing_cars_view(self) -> None:
         self.found_city(4)
         full = "channel_percent = 5\n"
-        first = self.loopback_car(1, ALONE + GENERATED, full).start()
-        its_viewer = self.loopback_car(2, ALONE + watching(1), full).start()
+        first = self.loopback_car(1, full + ALONE + GENERATED).start()
+        its_viewer = self.loopback_car(2, full + ALONE + watching(1)).start()
         its_viewer.await_more("frames_shown_total", 5)
-        camera = self.loopback_car(3, ALONE + GENERATED + roadside(-15, 2, 90), full).start()
+        camera = self.loopback_car(3, full + ALONE + GENERATED + roadside(-15, 2, 90)).start()
         until("it hears the first stream", lambda: camera.metric("channel_streams") == 1)
         ours = self.loopback_car(4, ALONE + CORNER).start()
         stand(ours, 0, -15, 0, speed=9)

@@ -16,7 +16,8 @@ SKY = "return [...document.querySelector(arguments[0]).getContext('2d').getImage
 
 # Where the buttons are, and how far they reach below the first picture: in calm, and amid faults.
 VIOLET = """
-const [red, green, blue] = document.querySelector("#round canvas").getContext("2d").getImageData(2, 2, 1, 1).data;
+const pen = document.querySelector("#round canvas").getContext("2d");
+const [red, green, blue] = pen.getImageData(2, 2, 1, 1).data;
 return blue > 2 * green && red > 1.5 * green;
 """
 PLACES = """

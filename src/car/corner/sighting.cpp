@@ -30,7 +30,7 @@ constexpr double kStopsWithin = 16;
 constexpr double kStopsWithinIfWeSignal = 30;
 constexpr double kBraking = 2;  // metres a second, each second
 constexpr double kComingMetres = 10;
-constexpr double kComingSeconds = 1.8;
+constexpr double kRoundaboutSpeed = 7.5;  // A car that is slower need not brake for one.
 constexpr double kAtCorner = 18;
 constexpr double kRoadsideMax = 26;  // for one that was enrolled with no approach
 constexpr double kExitMax = 45;      // along the road that we have said we take
@@ -55,10 +55,10 @@ constexpr double kGradeError = 0.0175;
 struct Levelness {
   double step;
   double errors;
+  double margin_after_doubt;
 };
-constexpr Levelness kOnOpenRoad{2.6, 2.6};
-constexpr Levelness kAtLikelyJunction{3.6, 1.6};
-constexpr double kMarginAfterDoubt = 1;
+constexpr Levelness kOnOpenRoad{2.6, 2.6, 1};
+constexpr Levelness kAtLikelyJunction{3.6, 1.6, 0};
 constexpr double kSure = 3;  // standard errors
 
 enum class Level : uint8_t { kSame, kOther, kUnclear, kNotGiven };
@@ -71,7 +71,7 @@ Level compare_levels(const Candidate& candidate, const Pose& own, const Sighting
       std::abs(*camera.altitude + camera.grade * seen.to_corner - *own.altitude - own.grade * ours);
   const double error =
       std::hypot(camera.altitude_error, own.altitude_error, kGradeError * std::hypot(ours, seen.to_corner));
-  if (step + (candidate.doubted ? kMarginAfterDoubt : 0) <=
+  if (step + (candidate.doubted ? level.margin_after_doubt : 0) <=
       std::min(level.step, kBridge - level.errors * error))
     return Level::kSame;
   return step > std::max(kBridge - 1, kSure * error) ? Level::kOther : Level::kUnclear;
@@ -158,7 +158,8 @@ LookAhead look_ahead_for(const Candidate& candidate, const Sighting& seen, const
   if (is_at_a_junction(candidate)) return kWide;
   // We slow for our own corner, and what lies beyond where we could stop is another street.
   if (approach.slowed) return {kUnknown.metres, std::min(kUnknown.seconds, own.speed / (2 * kBraking))};
-  return seen.to_corner > std::max(kComingMetres, kComingSeconds * candidate.pose.speed) ? kWide : kUnknown;
+  const bool comes_slowly = seen.to_corner > kComingMetres && candidate.pose.speed < kRoundaboutSpeed;
+  return comes_slowly && !we_signal(approach) ? kWide : kUnknown;
 }
 
 bool reaches_our_line(const Candidate& candidate, Instant when, const Sighting& seen, const Way& way,

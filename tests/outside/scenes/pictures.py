@@ -38,7 +38,8 @@ class Digest:
 
     @staticmethod
     def of(picture: bytes) -> "Digest":
-        return Digest(_checksum(film.dimmed(picture)), None if film.is_dimmed(picture) else _checksum(picture))
+        bright = None if film.is_dimmed(picture) else _checksum(picture)
+        return Digest(_checksum(film.dimmed(picture)), bright)
 
     def agrees_with(self, other: "Digest") -> bool:
         return self.dimmed == other.dimmed and (None in (self.bright, other.bright) or self == other)
