@@ -41,6 +41,7 @@ Result<Scenario> make_scenario(const Settings& settings, uint32_t cores) {
                    .cameras = {Role::kRoadside, Role::kTurned},
                    .degrees = {85, 95},
                    .speed_kmh = {28, 36},
+                   .told = Told::kNothing,
                    .hidden_range_m = {150, 200},
                    .corner_at_s = 9,
                    .every_s = 14};

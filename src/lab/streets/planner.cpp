@@ -123,7 +123,7 @@ class Planner {
     const bool same_way =
         std::abs(turn_between(camera.heading, road.at(road.metres_to(camera.place)).heading)) < 90;
     const Path lane = lane_of(same_way ? road.reversed() : road);
-    drive_.lorry = Run(lane, 7).passing(lane.metres_to({}), drive_.enters_s - 0.5);
+    drive_.lorry = Run(lane, 7).passing(lane.metres_to({}), drive_.enters_s - 1);
   }
 
   void camera(Role role) {

@@ -170,10 +170,7 @@ def _reel(kind: int, take: int, clip: Path | None) -> Iterator[bytes | bytearray
             _paint_label(picture, number)
             yield picture
     elif kind == FROZEN:
-        # With the label 0, its last picture could be taken for the next reel's first.
-        picture = bytearray(next(_reel(ROAD, 0, clip)))
-        _paint_label(picture, (1 << _LABEL_BITS) // 2)
-        yield from [picture] * REEL
+        yield from [next(_reel(ROAD, 0, clip))] * REEL
     else:
         source = (["-stream_loop", "-1", "-i", str(clip), "-vf", f"scale={WIDTH}x{HEIGHT}"] if clip
                   else ["-f", "lavfi", "-i", _DRAWN.format(seed=_FIRST_SEED + take)])
