@@ -90,6 +90,18 @@ ByteReader read_sealed(ByteView sealed) {
   return ByteReader(sealed.first(sealed.size() - std::min(sealed.size(), kTagBytes)));
 }
 
+// The newest frame needs no bit, so that one is cleared by a receiver that complains.
+void put_decoded(ByteWriter& out, const Feedback::Decoded& decoded) {
+  out.put(decoded.newest);
+  out.put<uint32_t>((decoded.mask & ~1U) | (decoded.complains ? 0 : 1));
+}
+
+Feedback::Decoded get_decoded(ByteReader& in) {
+  const auto newest = in.get<FrameNumber>();
+  const auto mask = in.get<uint32_t>();
+  return {newest, mask | 1, (mask & 1) == 0};
+}
+
 }  // namespace
 
 std::optional<DirectDatagram> parse_direct(ByteView datagram) {
@@ -138,7 +150,7 @@ std::optional<Feedback> parse_feedback(ByteView sealed) {
   feedback.burst_loss = in.get<uint8_t>() / double{UINT8_MAX};
   feedback.site = in.get<SiteId>();
   feedback.repaired = in.get<uint16_t>();
-  if (has_decoded) feedback.decoded = Feedback::Decoded{in.get<FrameNumber>(), in.get<uint32_t>()};
+  if (has_decoded) feedback.decoded = get_decoded(in);
   if (has_delivered) feedback.delivered = get_delivered(in);
   if (has_requests) {
     feedback.rescues = in.get<uint8_t>();
@@ -172,10 +184,7 @@ void put_feedback(ByteWriter& out, const Feedback& feedback) {
   out.put(static_cast<uint8_t>(std::clamp(feedback.burst_loss, 0.0, 1.0) * UINT8_MAX));
   out.put(feedback.site);
   out.put(feedback.repaired);
-  if (feedback.decoded) {
-    out.put(feedback.decoded->newest);
-    out.put(feedback.decoded->mask);
-  }
+  if (feedback.decoded) put_decoded(out, *feedback.decoded);
   if (feedback.delivered) put_delivered(out, *feedback.delivered);
   if (!feedback.requests.empty()) put_requests(out, feedback);
   const bool gains = feedback.clock_gain > 0us || feedback.resends;

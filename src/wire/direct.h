@@ -45,7 +45,8 @@ inline constexpr size_t kRequestsMax = 3;
 struct Feedback {
   struct Decoded {
     FrameNumber newest = 0;
-    uint32_t mask = 0;  // bit i: frame newest - i
+    uint32_t mask = 0;       // bit i: frame newest - i
+    bool complains = false;  // of any later frame that fails, so that its silence acknowledges the others
   };
   // The newest answer, or first repair of a frame, that came over cellular.
   struct Delivered {

@@ -6,6 +6,7 @@
 // patience, the time for which its cause must have lasted before we act.
 #pragma once
 
+#include "car/channel/knob.h"
 #include "car/channel/neighbours.h"
 
 namespace sidelink::car {
@@ -16,7 +17,7 @@ inline constexpr Duration kTenure = 30s;
 inline constexpr Duration kPatience = 1s;
 
 // For what is only in doubt. A stream that holds back for no longer does not call the channel full.
-inline constexpr Duration kHesitation = 600ms;
+inline const Duration kHesitation = from_ms(KNOB(HESITATE, 600));
 
 // A stream that has waited this long minds only the streams that can hear it, and none overtakes it.
 inline constexpr Duration kOverdue = 15s;

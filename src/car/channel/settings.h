@@ -23,6 +23,7 @@ struct Slots {
 struct Reservation {
   Duration period{};
   size_t bytes = 0;
+  uint32_t renewals = 0;  // each asks the radio to pick its slots again
 
   friend bool operator==(const Reservation&, const Reservation&) = default;
 };

@@ -114,6 +114,7 @@ class SharedChannel {
   bool could_collide(Duration spacing, Instant now) const;
   Instant next_gap(Instant now);                                       // for routine feedback
   uint32_t frames_per_feedback(Duration interval, Instant now) const;  // of frames that come so far apart
+  Instant complaints_due() const;  // from the receivers that lack our newest frame
   bool is_crowded(Instant now) const { return streams_on_air(now) > 1; }
   bool hears_offers(Instant now) const;
 

@@ -1,4 +1,5 @@
 #include "car/channel/slot_plan.h"
+#include "car/channel/knob.h"
 
 #include <cmath>
 #include <utility>
@@ -74,7 +75,20 @@ void SlotPlan::review(Duration period, double frame_bytes, bool in_company) {
   }
   if (std::abs(bytes - static_cast<double>(reservation_.bytes)) > kSizeChangeBorne * bytes ||
       std::chrono::abs(period - reservation_.period) > kPeriodChangeBorne)
-    reservation_ = {period, static_cast<size_t>(bytes)};
+    reservation_ = {period, static_cast<size_t>(bytes), reservation_.renewals};
+}
+
+void SlotPlan::note_lost(FrameNumber frame) {
+  const int32_t later = wire::ahead(frame, newest_lost_);
+  if (later <= 0 && lost_ != 0) return;
+  lost_ = (later > 0 && later < 64 ? lost_ << later : 0) | 1;
+  newest_lost_ = frame;
+  if (reservation_.period <= frame_period_ + kPeriodChangeBorne || KNOB(REPICK, 3) == 0) return;
+  uint64_t uses = 0;
+  for (int use = 0; use < KNOB(REPICK, 3); ++use) uses |= uint64_t{1} << use * kReservationsForVideo;
+  if ((lost_ & uses) != uses) return;
+  lost_ = 0;
+  ++reservation_.renewals;
 }
 
 RadioFit SlotPlan::fit() const {

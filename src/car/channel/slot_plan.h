@@ -27,6 +27,9 @@ class SlotPlan {
   // so it is handed over whole, and the radio fills each block.
   double in_whole_blocks(double frame_bytes) const;
   void set_whole_frames(bool whole) { whole_frames_ = whole; }
+  // Two radios that reserve one slot cannot hear each other, and collide for seconds. Only a receiver can tell,
+  // by missing each of the frames that use it.
+  void note_lost(FrameNumber frame);
   const Reservation& reservation() const { return reservation_; }
   RadioFit fit() const;
 
@@ -38,6 +41,8 @@ class SlotPlan {
   Instant kept_until_ = kNever;
   size_t block_fill_ = 0;
   bool whole_frames_ = false;
+  FrameNumber newest_lost_ = 0;
+  uint64_t lost_ = 0;  // since the last renewal; bit i stands for that frame less i
   Duration frame_period_{};
   size_t frame_bytes_ = 0;  // with their headers
 };

@@ -1,10 +1,11 @@
 #include "car/receiving/receiver.h"
+#include "car/channel/knob.h"
 
 namespace sidelink::car {
 namespace {
 
 constexpr Duration kFeedbackGap = 100ms;
-constexpr Duration kFeedbackGapCrowded = 225ms;
+const Duration kFeedbackGapCrowded = from_ms(KNOB(FEEDBACK, 225));
 
 // A new receiver sends feedback this many times as often, to tighten its clock bound and get its credit.
 constexpr int kYoungFeedbacks = 5;
@@ -282,6 +283,7 @@ void Receiver::tick(Instant now) {
   }
   frame_clock_.suspend(context_.channel.frame_due(stream_, now));
   const bool fresh = detector_.judge(journey(), router_.expects_resend(), now);
+  complaint_owed_ = complaint_owed_ || (fresh && complains_told_);
   if (fresh || now >= router_.repeat_at()) ask(fresh, now);
   if (router_.gap_has_come(now)) {
     if (const wire::Feedback request = compose_request(now); !request.requests.empty())
@@ -297,11 +299,17 @@ void Receiver::tick(Instant now) {
                       feedback_wait_.is_begun() ? feedback_wait_.at : feedback_at_});
 }
 
+// In a burst a complaint would be lost too.
+bool Receiver::complains(Instant now) const {
+  return KNOB(NACK, 1) && acknowledges_ && context_.channel.is_crowded(now) && detector_.loss_now() <= KNOB(NACKLOSS, 0) && assembler_.decoded() &&
+         !assembler_.key_wanted();
+}
+
 void Receiver::keep_sender_told(Instant now) {
   const uint32_t every = context_.channel.frames_per_feedback(frame_clock_.interval(), now);
   const bool crowded = context_.channel.is_crowded(now);
   const FrameNumber decoded = assembler_.decoded().value_or(wire::Feedback::Decoded{}).newest;
-  const bool acknowledges = acknowledges_ && assembler_.delivered_count() != delivered_told_ &&
+  const bool acknowledges = acknowledges_ && !(complains_told_ && complains(now)) && assembler_.delivered_count() != delivered_told_ &&
                             (every == 1 || decoded / every != acknowledged_ / every);
   const bool searching = path_.searching(now);
   const bool news = std::exchange(searching_told_, searching) != searching || acknowledges ||
@@ -310,17 +318,19 @@ void Receiver::keep_sender_told(Instant now) {
   // A stream that is alone has its news in the first gap, with no pause to spread its receivers out.
   SharedChannel& channel = context_.channel;
   if (news && !crowded) feedback_wait_.begin(now, kRoutineWaitMax);
+  const bool complaint = complaint_owed_ && !router_.keeps_request();
+  if (complaint) feedback_wait_.begin(now, kUrgentWaitMax);
   if (!feedback_wait_.is_begun() && (news || now >= feedback_at_))
     feedback_wait_.begin(channel.next_gap(now), kRoutineWaitMax);
   // On a radio with slots it waits for the end of a frame, unless that is lost.
   const Instant patience = feedback_wait_.is_begun() ? feedback_wait_.latest + kSlotsWaitMore : kLongAgo;
   if (context_.policy().channel.slots && feedback_wait_.is_begun())
-    feedback_wait_.at = detector_.video_is_due(now) && detector_.loss_now() == 0 ? patience : now;
+    feedback_wait_.at = !complaint && detector_.video_is_due(now) && detector_.loss_now() == 0 ? patience : now;
   if (now >= feedback_wait_.at &&
       (!detector_.could_collide(now) || channel.gap_has_come(feedback_wait_, now))) {
     feedback_wait_ = {};
     acknowledged_ = decoded;
-    wire::Feedback feedback = compose(now);
+    wire::Feedback feedback = complaint && KNOB(ASK, 1) ? compose_request(now) : compose(now);
     // Acknowledgements are many, and so are kept short. One stands in for the feedback that would soon be
     // due.
     if (!crowded || feedback_at_ - now < kFeedbackGapCrowded / 4) {
@@ -436,6 +446,9 @@ void Receiver::send_direct(wire::Feedback feedback, Instant now) {
     feedback_at_ = now + (young || unanswered ? gap / (young ? kYoungFeedbacks : 3) : gap);
   }
   feedback.wish = wish_;
+  complains_told_ = complains(now);
+  complaint_owed_ = false;
+  if (feedback.decoded) feedback.decoded->complains = complains_told_;
   feedback.delivered = cellular_arrivals_.newest();
   late_repair_untold_ = false;
   delivered_told_ = assembler_.delivered_count();

@@ -68,6 +68,7 @@ class Receiver {
   void ask(bool fresh, Instant now);
   void send_request(const wire::Feedback& request, int copies, Instant now);
   wire::Feedback compose(Instant now) const;
+  bool complains(Instant now) const;  // of frames that fail, in place of acknowledging the others
   void keep_sender_told(Instant now);
   void send_direct(wire::Feedback feedback, Instant now);
   Bytes seal(wire::Feedback feedback, Bytes datagram = {});
@@ -113,6 +114,8 @@ class Receiver {
   GapWait feedback_wait_;
   Ration news_ration_;  // of bursts
   FrameNumber acknowledged_ = 0;
+  bool complains_told_ = false;
+  bool complaint_owed_ = false;
   Instant wakeup_ = kLongAgo;
 };
 

@@ -1,4 +1,5 @@
 #include "car/receiving/request_router.h"
+#include "car/channel/knob.h"
 
 #include <cmath>
 

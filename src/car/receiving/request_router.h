@@ -48,6 +48,7 @@ class RequestRouter {
   // On a crowded channel a request has no copies. True if it is to wait for a gap, or is over its ration.
   // `timely`: a repair over cellular would usually be in time.
   bool keep_for_gap(const wire::Feedback& request, bool timely, Instant now);
+  bool keeps_request() const { return wait_.is_begun(); }
   bool gap_has_come(Instant now) { return context_.channel.gap_has_come(wait_, now); }
   Instant next_wakeup() const { return std::min(repeat_at_, wait_.at); }
 

@@ -1,4 +1,5 @@
 #include "car/sending/advertiser.h"
+#include "car/channel/knob.h"
 
 namespace sidelink::car {
 namespace {
@@ -27,7 +28,7 @@ void Advertiser::advertise(Vacancy vacancy, Instant now) {
   const bool placed = context_.pose && !context_.pose->expired(now);
   const bool quick = vacancy != Vacancy::kNone && !placed && !in_company;
   const bool joinable = vacancy != Vacancy::kNone && context_.channel.has_place();
-  const Duration gap = quick ? kOfferGapQuick : joinable ? kOfferGapOnAir : kOfferGap;
+  const Duration gap = quick ? kOfferGapQuick : !context_.channel.is_crowded(now) ? (joinable ? kOfferGapOnAir : kOfferGap) : joinable ? from_ms(KNOB(OFFER, 230)) : from_ms(KNOB(OFFERIDLE, 480));
   if (quick_left_ == 0 && hailed_left_ == 0 && !new_standing && now - sent_at_ < gap) return;
 
   const bool full = vacancy != Vacancy::kForAnyone;

@@ -312,6 +312,7 @@ void Audience::take_in(Watcher& watcher, const wire::Feedback& feedback, Instant
   watcher.state = feedback;
   watcher.state.requests.clear();
   if (feedback.decoded) watcher.decoded = feedback.decoded;
+  watcher.decoded_heard_at = arrived;
   watcher.key_wanted_at = feedback.key_wanted ? arrived : kLongAgo;
 }
 

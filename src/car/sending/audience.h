@@ -39,6 +39,7 @@ struct Watcher {
 
   wire::Feedback state;  // the newest, without its requests
   std::optional<wire::Feedback::Decoded> decoded;
+  Instant decoded_heard_at = kLongAgo;
   Instant key_wanted_at = kLongAgo;
   Lag lag;
 

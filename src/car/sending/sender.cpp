@@ -159,6 +159,7 @@ void Sender::number_frame(const SourceFrame& frame, Instant now) {
   }
   frame_count_ += frame_count_ == 0 ? 1 : frame.number - newest_;
   newest_ = frame.number;
+  presumption_.note_frame(frame, now);
   newest_capture_ = frame.capture;
   if (!frame.reference) last_key_capture_ = frame.capture;
 }
@@ -268,13 +269,17 @@ ReferenceState Sender::references(Instant capture) {
   return state;
 }
 
-uint64_t Sender::decoded_by(const Watcher& watcher) const {
+uint64_t Sender::decoded_by(const Watcher& watcher, Instant capture) const {
   const uint32_t behind = watcher.decoded ? newest_ - watcher.decoded->newest : UINT32_MAX;
-  return behind < 64 ? uint64_t{watcher.decoded->mask} << behind : 0;
+  if (behind >= 64) return 0;
+  const uint64_t told = uint64_t{watcher.decoded->mask} << behind;
+  if (!watcher.decoded->complains) return told;
+  return presumption_.extend(told, watcher.decoded_heard_at,
+                             outlet_ == Outlet::kNone && capture >= context_.channel.complaints_due());
 }
 
-bool Sender::has_none_of_last(const Watcher& watcher, uint32_t frames) const {
-  return static_cast<uint32_t>(std::countr_zero(decoded_by(watcher))) >= frames;
+bool Sender::has_none_of_last(const Watcher& watcher, uint32_t frames, Instant capture) const {
+  return static_cast<uint32_t>(std::countr_zero(decoded_by(watcher, capture))) >= frames;
 }
 
 // A receiver that has none of so many frames is behind. Among other streams, acknowledgements are further
@@ -285,7 +290,7 @@ uint32_t Sender::frames_behind(Instant capture) {
   uint32_t frames = kRecentFrames + 2 * (per_feedback - 1);
   for (const Watcher& watcher : audience_.watchers()) {
     if (is_heard(watcher, capture))
-      frames = std::min<uint32_t>(frames, std::countr_zero(decoded_by(watcher)) + trailing + 1);
+      frames = std::min<uint32_t>(frames, std::countr_zero(decoded_by(watcher, capture)) + trailing + 1);
   }
   return frames;
 }
@@ -300,7 +305,7 @@ Instant Sender::review_lags(Instant capture) {
     if (!sound) watcher.lag.note_excused();
     // Over cellular it acknowledges once a round, which at a slow camera is only a few frames.
     const bool mute = capture - watcher.last_direct > kAcknowledgerSilenceMax;
-    if (watcher.lag.note(sound && (mute || has_none_of_last(watcher, frames)), period, capture))
+    if (watcher.lag.note(sound && (mute || has_none_of_last(watcher, frames, capture)), period, capture))
       since = std::min(since, watcher.lag.since() - kRecentFrames * period);
   }
   return since;
@@ -320,7 +325,7 @@ void Sender::find_common_frames(ReferenceState& state, Instant capture) {
   // rationed.
   const auto holds_back = [&](const Watcher& watcher) {
     if (!heard(watcher)) return doubts_silent;
-    return watcher.lag.lags() || (!keeps_up(watcher) && (has_none_of_last(watcher, kRecentFrames) ||
+    return watcher.lag.lags() || (!keeps_up(watcher) && (has_none_of_last(watcher, kRecentFrames, capture) ||
                                                          waits_for_key(watcher, capture)));
   };
   const bool burdens_others = is_acknowledged(source_.codec) && !source_.chained &&
@@ -334,7 +339,7 @@ void Sender::find_common_frames(ReferenceState& state, Instant capture) {
   for (const Watcher& watcher : watchers) {
     if (holds_back(watcher) ? spares_others : !heard(watcher)) continue;
     state.key_wanted |= waits_for_key(watcher, capture);
-    state.decoded &= heard(watcher) ? decoded_by(watcher) : 0;
+    state.decoded &= heard(watcher) ? decoded_by(watcher, capture) : 0;
   }
 }
 

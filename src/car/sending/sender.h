@@ -8,6 +8,7 @@
 
 #include "car/path/relay_inquiry.h"
 #include "car/sending/granter.h"
+#include "car/sending/presumption.h"
 
 namespace sidelink::car {
 
@@ -54,8 +55,8 @@ class Sender {
   void advertise(Instant now);
   bool wanted(const SourceFrame& frame, Instant now) const;
   bool waits_for_key(const Watcher& watcher, Instant capture) const;
-  uint64_t decoded_by(const Watcher& watcher) const;  // bit i: frame newest_ - i
-  bool has_none_of_last(const Watcher& watcher, uint32_t frames) const;
+  uint64_t decoded_by(const Watcher& watcher, Instant capture) const;  // bit i: frame newest_ - i
+  bool has_none_of_last(const Watcher& watcher, uint32_t frames, Instant capture) const;
   uint32_t frames_behind(Instant capture);
   Instant review_lags(Instant capture);
   void find_common_frames(ReferenceState& state, Instant capture);
@@ -94,6 +95,7 @@ class Sender {
   Audience audience_{context_, stream_, budget_, path_};
   Granter granter_{context_, stream_, source_, budget_, path_, audience_};
 
+  Presumption presumption_;
   uint64_t frame_count_ = 0;
   FrameNumber newest_ = 0;
   Instant newest_capture_;

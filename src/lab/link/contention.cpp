@@ -1,4 +1,5 @@
 #include "lab/link/contention.h"
+#include "car/channel/knob.h"
 
 #include <algorithm>
 #include <array>

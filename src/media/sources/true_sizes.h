@@ -12,9 +12,9 @@ namespace sidelink::media {
 
 // `reference_age` is from its reference's capture to its own, and none for a key frame.
 inline double true_frame_bytes(std::optional<Duration> reference_age) {
-  constexpr double kNextPictureBytes = 1100;  // a thirtieth of a second after its reference
-  constexpr double kGrowthWithAge = 0.44;
-  constexpr double kKeyBytes = 3250;
+  constexpr double kNextPictureBytes = 900;  // a thirtieth of a second after its reference
+  constexpr double kGrowthWithAge = 0.58;
+  constexpr double kKeyBytes = 3600;
   if (!reference_age) return kKeyBytes;
   return std::min(kKeyBytes, kNextPictureBytes * std::pow(30 * to_seconds(*reference_age), kGrowthWithAge));
 }
