@@ -16,7 +16,8 @@ typedef struct SidelinkRadio {  // NOLINT(modernize-use-using): this header is C
   int receive_socket;           // bound: it gets what other cars send on both
   size_t payload_bytes_max;     // of one datagram, without IP and UDP. Under 1,232 is refused
   // Asks for a reservation of so many bytes each period, headers included, when video begins and when it
-  // changes. It is called on the network's thread, so it must not wait or call this library. It may be NULL.
+  // changes. The same values again mean that its slots collide, and should be picked anew. It is called on
+  // the network's thread, so it must not wait or call this library. It may be NULL.
   void (*on_reserve)(void* context, int64_t period_ns, size_t bytes);
   void* context;
 } SidelinkRadio;

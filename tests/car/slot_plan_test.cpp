@@ -29,6 +29,22 @@ TEST(SlotPlan, KeepsItsReservationUntilFramesHaveChangedByMuch) {
   EXPECT_EQ(plan.reservation().bytes, first.bytes / 2);
 }
 
+uint32_t renewals_after(double frame_bytes, std::initializer_list<FrameNumber> lost) {
+  SlotPlan plan(Slots{});
+  plan.review(33'333us, frame_bytes, true);
+  for (const FrameNumber frame : lost) plan.note_lost(frame);
+  return plan.reservation().renewals;
+}
+
+TEST(SlotPlan, PicksItsSlotsAgainWhenOneOfThemLosesThreeFramesInARow) {
+  EXPECT_EQ(renewals_after(2'200, {10, 13, 16}), 1);
+  EXPECT_EQ(renewals_after(2'200, {UINT32_MAX - 2, 0, 3}), 1);
+  EXPECT_EQ(renewals_after(2'200, {10, 13, 16, 19, 22}), 1) << "the new slots are judged afresh";
+  EXPECT_EQ(renewals_after(2'200, {10, 11, 12, 13, 14}), 0);
+  EXPECT_EQ(renewals_after(2'200, {10, 13, 19}), 0);
+  EXPECT_EQ(renewals_after(16'000, {10, 13, 16}), 0) << "a reservation of 33 ms drifts away by itself";
+}
+
 TEST(SlotPlan, ReservesForSmallFramesInStepWithTheBeacons) {
   const Slots slots;
   SlotPlan plan(slots);

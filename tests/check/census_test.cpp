@@ -3,7 +3,7 @@
 
 #include <gtest/gtest.h>
 
-#include "support/known_bug.h"
+#include "lab/link/contention.h"
 
 namespace sidelink::lab {
 namespace {
@@ -42,8 +42,7 @@ TEST(Census, AStreamThatHasEndedWithinASlotTakesNoPlaceButOneThatItsRadioHoldsBa
   EXPECT_EQ(census.places_around(0, now - 49ms).streams_heard, 1);
 }
 
-// The car waits for that stream, and the checker then says that it had room.
-TEST(KnownBugOfTheCensus, AStreamThatIsHeardFromFarAwayTakesAPlace) {
+TEST(Census, AStreamThatIsFarAwayTakesAPlaceOnlyIfItIsHeard) {
   Group group;
   group.video.adaptive = false;
   group.direct.channel_share = 0.12;
@@ -54,8 +53,67 @@ TEST(KnownBugOfTheCensus, AStreamThatIsHeardFromFarAwayTakesAPlace) {
   ASSERT_LT(far, propagation.cars());
   Census census(group, propagation, 0.08);
   census.note_video(far, 1200);
+  EXPECT_FALSE(census.around(0).full);
   census.note_video_heard(far, 0);
-  known_bug([&] { EXPECT_TRUE(census.around(0).full); });
+  EXPECT_TRUE(census.around(0).full);
+}
+
+// Streams side by side, which each claim a load and send some packets in each slot.
+class Jam : public testing::Test {
+ protected:
+  static Group lean_group() {
+    Group group;
+    group.video.adaptive = group.video.built_in = true;
+    return group;
+  }
+
+  // `busy` is the share of the time for which car 0 senses other traffic, and `busy_beside` that of the rest.
+  bool is_full(uint32_t streams, double claimed, int packets, double busy, double busy_beside) {
+    Census census(group, propagation, 0.08);
+    wire::Claim claim{wire::Standing::kSending};
+    claim.need.load_least = claimed;
+    Duration video{};
+    for (int slot = 1; slot <= 20; ++slot) {
+      census.next_slot();
+      for (uint32_t stream = 1; stream <= streams; ++stream) {
+        census.note_claim(stream, claim);
+        for (int packet = 0; packet < packets; ++packet) {
+          census.note_video(stream, 1200);
+          census.note_video_known(0, 1200);
+          census.note_heard(0);
+          video += Contention::time_on_air(group.direct, 1200);
+        }
+      }
+      census.note_busy(0, video + from_ms(slot * busy * to_ms(record::kCrowdSlot)));
+      for (uint32_t car = 1; car < propagation.cars(); ++car)
+        census.note_busy(car, from_ms(slot * busy_beside * to_ms(record::kCrowdSlot)));
+    }
+    return census.around(0).full;
+  }
+
+  Group group = lean_group();
+  const Propagation propagation{group, 8, Dice(1)};
+};
+
+TEST_F(Jam, OnlyTheTrafficAtTheCarItselfFillsItsChannel) {
+  EXPECT_TRUE(is_full(10, 0.03, 8, 0.5, 0));
+  EXPECT_FALSE(is_full(10, 0.03, 8, 0.1, 0.5));
+}
+
+TEST_F(Jam, AStreamCountsForNoMoreThanItHasSent) {
+  group.video.file = "any.mp4";
+  EXPECT_TRUE(is_full(12, 0.09, 30, 0, 0));
+  EXPECT_FALSE(is_full(12, 0.09, 4, 0, 0));
+}
+
+TEST_F(Jam, NoSceneCountsForMoreThanFourPacketsAFrame) {
+  group.video.file = "any.mp4";
+  EXPECT_FALSE(is_full(3, 0.3, 110, 0, 0));
+}
+
+TEST_F(Jam, OtherTrafficExcusesNoWaitWhileTheAirIsLightlyLoaded) {
+  group.direct.channel_share = 0.9;
+  EXPECT_FALSE(is_full(15, 0.03, 4, 0.35, 0.35));
 }
 
 TEST(Census, TheLeastRateFollowsTheCapAndTheHeaders) {

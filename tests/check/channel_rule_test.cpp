@@ -49,6 +49,24 @@ TEST(ChannelRule, PicturesAreSkippedOnlyOnAFullChannelAndNeverTwoInARowAndCountA
   EXPECT_THAT(drive.broken(), only(kSkippedTooMany));
 }
 
+TEST(ChannelRule, ACarsLimitExcusesSkipsOnlyWhileItBinds) {
+  Drive drive;
+  drive.run.groups[0].fps = 30;
+  drive.run.groups[0].station_share = 0.03;
+  for (const Duration later : {1ms, 34ms}) drive.add(Skipped{capture_of(10) + later, kSender, true});
+  EXPECT_THAT(drive.broken(), only(kSkippedWithRoom));
+  drive.add(Air{.at = capture_of(10), .car = kSender, .tight = true});
+  EXPECT_THAT(drive.broken(), nothing());
+}
+
+TEST(ChannelRule, AFrameIsAskedToFitOnePacketOnlyOnAFullChannel) {
+  Drive drive;
+  drive.add(SizeAsked{capture_of(10), kSender, 10, kSqueezedFrameBytes, true});
+  EXPECT_THAT(drive.broken(), only(kSqueezedWithRoom));
+  drive.add(Air{.at = capture_of(10), .car = kSender, .squeezed = true});
+  EXPECT_THAT(drive.broken(), nothing());
+}
+
 TEST(ChannelRule, NoCarSendsForMoreThanItsLimit) {
   Drive drive;
   drive.run.groups[0].station_share = 0.03;

@@ -153,6 +153,34 @@ TEST(SharedChannel, StreamsThatKeepBeginningHoldNoOtherUp) {
 }
 
 // Each key frame takes 27 ms of air, so two cannot both be in time.
+TEST(SharedChannel, ViewersInCompanyKeepReferencesFreshAndSayLittle) {
+  const Scenario scenario = scenario_from(R"(
+    duration_s = 8
+    video = {adaptive = true, built_in = true}
+    direct = {delay_ms = [0.3, 0.9], burst_loss = 0}
+    convoys = [{count = 8, channel = 8, receivers = 1}])");
+  const ScratchFolder folder;
+  ASSERT_TRUE(simulate(scenario, {folder / "out", 1}));
+  int frames = 0;
+  int fresh = 0;
+  int feedbacks = 0;
+  const Result<check::Judgement> judgement =
+      check::judge(folder / "out", 1, [&](const check::Convoy& convoy) {
+        for (const check::Stream& stream : convoy.streams()) {
+          for (const check::Frame& frame : stream.frames) {
+            frames += frame.sent != nullptr ? 1 : 0;
+            fresh += frame.sent != nullptr && frame.captured->reference == frame.captured->number - 1 ? 1 : 0;
+          }
+        }
+        for (const record::DirectMessage& each : convoy.all<record::DirectMessage>())
+          feedbacks += each.is_feedback() && each.packets.empty() ? 1 : 0;
+      });
+  ASSERT_TRUE(judgement && judgement->passed);
+  EXPECT_GT(fresh, 0.6 * frames);
+  EXPECT_LT(feedbacks, 0.35 * frames);
+  EXPECT_LT(judgement->summary["frames"]["causes"].value("reference_missing", 0), 0.02 * frames);
+}
+
 TEST(KnownBugOfKeyFrames, TwoStreamsThatMakeThemTogetherShowMostFrames) {
   const check::Judgement judgement = judged_run(scenario_from(R"(
     duration_s = 10

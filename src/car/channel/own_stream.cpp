@@ -1,5 +1,4 @@
 #include "car/channel/own_stream.h"
-#include "car/channel/knob.h"
 
 #include <utility>
 
@@ -110,7 +109,7 @@ double OwnStream::least_frame_bytes() const {
 
 void OwnStream::set_viewers(size_t count) { viewers_ = count > 0 ? count : viewers_; }
 
-double OwnStream::upkeep_load() const { return KNOB(OLOAD, kOffersLoad) + KNOB(VLOAD, kViewerLoad) * static_cast<double>(viewers_); }
+double OwnStream::upkeep_load() const { return kOffersLoad + kViewerLoad * static_cast<double>(viewers_); }
 
 double OwnStream::load_of(Duration each_picture) const {
   return to_seconds(each_picture) / period_s_ + upkeep_load();
@@ -138,14 +137,14 @@ wire::Need OwnStream::need() const {
   if (!narrows_) return {most, most, period()};
   const double small = std::min(load_of(smallest()), most - kLoadStep);
   // Half as many frames must still make the least rate.
-  const Duration halved = std::max(smallest(), airtime_.of_frame(KNOB(HALFASK, 2) * least_frame_bytes())) / 2;
-  const bool halves = can_halve() && to_ms(halved) < KNOB(HALVE, kHalvedShareMax) * to_ms(smallest());
+  const Duration halved = std::max(smallest(), airtime_.of_frame(2 * least_frame_bytes())) / 2;
+  const bool halves = can_halve() && to_ms(halved) < kHalvedShareMax * to_ms(smallest());
   return {halves ? std::min(load_of(halved), small - kLoadStep) : small, most, period(), small};
 }
 
 std::optional<double> OwnStream::frame_bytes_at(double load) const {
   if (!narrows_) return {};
-  if (halved_) return std::min(KNOB(HALFASK, 2) * least_frame_bytes(), usual_frame_bytes());
+  if (halved_) return std::min(2 * least_frame_bytes(), usual_frame_bytes());
   if (load >= load_of(airtime_.of_frame(usual_frame_bytes())) - 2 * kLoadStep) return {};
   if (load < lean_load() - kLoadStep) return std::min(least_frame_bytes(), usual_frame_bytes());
   if (load <= load_of(smallest()) + kLoadStep) return std::min(lean_frame_bytes(), usual_frame_bytes());

@@ -1,5 +1,4 @@
 #include "car/channel/slot_plan.h"
-#include "car/channel/knob.h"
 
 #include <cmath>
 #include <utility>
@@ -16,6 +15,7 @@ constexpr size_t kPacketWrapBytes = 12 + wire::kPacketHeaderBytes + wire::kTagBy
 constexpr size_t kPiecesMost = 10;  // of one frame. A small frame has no more than packets
 constexpr Duration kBeaconPeriod = 100ms;
 constexpr int kReservationsForVideo = 3;  // a radio holds four, and beacons take one
+constexpr int kUsesLostMax = 3;           // of one reservation, in a row
 constexpr double kSizeChangeBorne = 0.2;
 constexpr Duration kPeriodChangeBorne = 1ms;
 
@@ -83,9 +83,10 @@ void SlotPlan::note_lost(FrameNumber frame) {
   if (later <= 0 && lost_ != 0) return;
   lost_ = (later > 0 && later < 64 ? lost_ << later : 0) | 1;
   newest_lost_ = frame;
-  if (reservation_.period <= frame_period_ + kPeriodChangeBorne || KNOB(REPICK, 3) == 0) return;
+  // Any other reservation drifts out of a collision by itself.
+  if (reservation_.period <= frame_period_ + kPeriodChangeBorne) return;
   uint64_t uses = 0;
-  for (int use = 0; use < KNOB(REPICK, 3); ++use) uses |= uint64_t{1} << use * kReservationsForVideo;
+  for (int use = 0; use < kUsesLostMax; ++use) uses |= uint64_t{1} << use * kReservationsForVideo;
   if ((lost_ & uses) != uses) return;
   lost_ = 0;
   ++reservation_.renewals;

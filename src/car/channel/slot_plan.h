@@ -27,8 +27,8 @@ class SlotPlan {
   // so it is handed over whole, and the radio fills each block.
   double in_whole_blocks(double frame_bytes) const;
   void set_whole_frames(bool whole) { whole_frames_ = whole; }
-  // Two radios that reserve one slot cannot hear each other, and collide for seconds. Only a receiver can tell,
-  // by missing each of the frames that use it.
+  // Two radios that reserve one slot cannot hear each other, and collide for seconds. Only a receiver can
+  // tell, by missing each of the frames that use it.
   void note_lost(FrameNumber frame);
   const Reservation& reservation() const { return reservation_; }
   RadioFit fit() const;

@@ -1,5 +1,4 @@
 #include "car/channel/turns.h"
-#include "car/channel/knob.h"
 
 #include <absl/container/inlined_vector.h>
 
@@ -84,7 +83,7 @@ Instant choose_start(const WaitingFrame& frame, std::span<const Neighbour> neigh
   const auto streams =
       1 + std::ranges::count_if(neighbours, [&](const Neighbour& each) { return each.on_air(now); });
   const Duration guard =
-      std::min(from_ms(KNOB(GUARD, 1.2)), std::chrono::round<Duration>(frame.period * KNOB(GUARDS, kGuardsShare)) / streams);
+      std::min(kGuardMax, std::chrono::round<Duration>(frame.period * kGuardsShare) / streams);
   Spans taken = spans_ahead(frame, neighbours, guard, now);
   std::ranges::sort(taken, {}, &Gap::until);
   Instant best = now;

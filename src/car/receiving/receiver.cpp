@@ -1,11 +1,10 @@
 #include "car/receiving/receiver.h"
-#include "car/channel/knob.h"
 
 namespace sidelink::car {
 namespace {
 
 constexpr Duration kFeedbackGap = 100ms;
-const Duration kFeedbackGapCrowded = from_ms(KNOB(FEEDBACK, 225));
+constexpr Duration kFeedbackGapCrowded = 225ms;
 
 // A new receiver sends feedback this many times as often, to tighten its clock bound and get its credit.
 constexpr int kYoungFeedbacks = 5;
@@ -301,15 +300,16 @@ void Receiver::tick(Instant now) {
 
 // In a burst a complaint would be lost too.
 bool Receiver::complains(Instant now) const {
-  return KNOB(NACK, 1) && acknowledges_ && context_.channel.is_crowded(now) && detector_.loss_now() <= KNOB(NACKLOSS, 0) && assembler_.decoded() &&
-         !assembler_.key_wanted();
+  return acknowledges_ && context_.channel.is_crowded(now) && detector_.loss_now() == 0 &&
+         assembler_.decoded() && !assembler_.key_wanted();
 }
 
 void Receiver::keep_sender_told(Instant now) {
   const uint32_t every = context_.channel.frames_per_feedback(frame_clock_.interval(), now);
   const bool crowded = context_.channel.is_crowded(now);
   const FrameNumber decoded = assembler_.decoded().value_or(wire::Feedback::Decoded{}).newest;
-  const bool acknowledges = acknowledges_ && !(complains_told_ && complains(now)) && assembler_.delivered_count() != delivered_told_ &&
+  const bool acknowledges = acknowledges_ && !(complains_told_ && complains(now)) &&
+                            assembler_.delivered_count() != delivered_told_ &&
                             (every == 1 || decoded / every != acknowledged_ / every);
   const bool searching = path_.searching(now);
   const bool news = std::exchange(searching_told_, searching) != searching || acknowledges ||
@@ -318,6 +318,7 @@ void Receiver::keep_sender_told(Instant now) {
   // A stream that is alone has its news in the first gap, with no pause to spread its receivers out.
   SharedChannel& channel = context_.channel;
   if (news && !crowded) feedback_wait_.begin(now, kRoutineWaitMax);
+  // A request says as much. One that was over its ration goes with the complaint, at no more cost.
   const bool complaint = complaint_owed_ && !router_.keeps_request();
   if (complaint) feedback_wait_.begin(now, kUrgentWaitMax);
   if (!feedback_wait_.is_begun() && (news || now >= feedback_at_))
@@ -325,12 +326,13 @@ void Receiver::keep_sender_told(Instant now) {
   // On a radio with slots it waits for the end of a frame, unless that is lost.
   const Instant patience = feedback_wait_.is_begun() ? feedback_wait_.latest + kSlotsWaitMore : kLongAgo;
   if (context_.policy().channel.slots && feedback_wait_.is_begun())
-    feedback_wait_.at = !complaint && detector_.video_is_due(now) && detector_.loss_now() == 0 ? patience : now;
+    feedback_wait_.at =
+        !complaint && detector_.video_is_due(now) && detector_.loss_now() == 0 ? patience : now;
   if (now >= feedback_wait_.at &&
       (!detector_.could_collide(now) || channel.gap_has_come(feedback_wait_, now))) {
     feedback_wait_ = {};
     acknowledged_ = decoded;
-    wire::Feedback feedback = complaint && KNOB(ASK, 1) ? compose_request(now) : compose(now);
+    wire::Feedback feedback = complaint && asks() ? compose_request(now) : compose(now);
     // Acknowledgements are many, and so are kept short. One stands in for the feedback that would soon be
     // due.
     if (!crowded || feedback_at_ - now < kFeedbackGapCrowded / 4) {
@@ -390,10 +392,14 @@ void Receiver::send_request(const wire::Feedback& request, int copies, Instant n
   for (; copies > 0; --copies) send_direct(request, now);
 }
 
+bool Receiver::asks() const {
+  return (context_.policy().repair && !path_.paused()) || context_.policy().direct_resend;
+}
+
 void Receiver::ask(bool fresh, Instant now) {
   router_.cancel_repeat();
   const Policy& policy = context_.policy();
-  if ((!policy.repair || path_.paused()) && !policy.direct_resend) return;
+  if (!asks()) return;
   const wire::Feedback feedback = compose_request(now);
   if (feedback.requests.empty()) return;
   const auto only_doubts = [](const wire::Request& request) {

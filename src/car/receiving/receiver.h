@@ -65,6 +65,7 @@ class Receiver {
   void report_echo(SiteId via, Instant now);
   Bytes feedback_for_probe(Instant now);
   wire::Feedback compose_request(Instant now);
+  bool asks() const;  // for what it lacks
   void ask(bool fresh, Instant now);
   void send_request(const wire::Feedback& request, int copies, Instant now);
   wire::Feedback compose(Instant now) const;

@@ -1,5 +1,4 @@
 #include "car/receiving/request_router.h"
-#include "car/channel/knob.h"
 
 #include <cmath>
 

@@ -1,12 +1,12 @@
 #include "car/sending/advertiser.h"
-#include "car/channel/knob.h"
 
 namespace sidelink::car {
 namespace {
 
 constexpr Duration kOfferGapQuick = 125ms;
 
-// A car that waits to join a stream on the air must not lose a second to a fade and a collision.
+// A car that waits to join a stream on the air must not lose a second to a fade and a collision. Among other
+// streams the air is too dear for that, and it hails the stream instead.
 constexpr Duration kOfferGapOnAir = 230ms;
 
 // Each new signature costs every car in range a check, so an offer is repeated unchanged for as long as it is
@@ -27,8 +27,9 @@ void Advertiser::advertise(Vacancy vacancy, Instant now) {
   if (new_standing && in_company) quick_left_ = kFirstOffers;
   const bool placed = context_.pose && !context_.pose->expired(now);
   const bool quick = vacancy != Vacancy::kNone && !placed && !in_company;
-  const bool joinable = vacancy != Vacancy::kNone && context_.channel.has_place();
-  const Duration gap = quick ? kOfferGapQuick : !context_.channel.is_crowded(now) ? (joinable ? kOfferGapOnAir : kOfferGap) : joinable ? from_ms(KNOB(OFFER, 230)) : from_ms(KNOB(OFFERIDLE, 480));
+  const bool joinable =
+      vacancy != Vacancy::kNone && context_.channel.has_place() && !context_.channel.is_crowded(now);
+  const Duration gap = quick ? kOfferGapQuick : joinable ? kOfferGapOnAir : kOfferGap;
   if (quick_left_ == 0 && hailed_left_ == 0 && !new_standing && now - sent_at_ < gap) return;
 
   const bool full = vacancy != Vacancy::kForAnyone;

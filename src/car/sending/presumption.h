@@ -1,8 +1,8 @@
 // Which frames a receiver can be presumed to have, if it has promised to complain of any that it lacks.
 //
-// Among other streams an acknowledgement costs nearly half the airtime of a small frame, and collides as often.
-// So a receiver there speaks only when a frame fails. If that complaint is lost, the next frame is of no use
-// to it, and a key frame follows.
+// Among other streams an acknowledgement costs nearly half the airtime of a small frame, and collides as
+// often. So a receiver there speaks only when a frame fails. If that complaint is lost, the next frame is of
+// no use to it, and a key frame follows.
 #pragma once
 
 #include <deque>

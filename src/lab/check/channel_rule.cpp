@@ -77,7 +77,8 @@ void check_starving(const Convoy& convoy, const Stream& stream, Findings& findin
   uint32_t rounds = 0;
   Duration urgent{};  // the part of the channel's places that urgent views took, over that time
   for (const Places& each : places_in(convoy, stream.sender, since, until)) {
-    rounds = std::max(rounds, (each.streams_waiting + each.places - 1) / each.places);
+    const uint32_t places = std::max(each.places, each.places_most);
+    rounds = std::max(rounds, (each.streams_waiting + places - 1) / places);
     for (const Air& air : counts_in<Air>(convoy, stream.sender, each.at, each.at))
       urgent += kCrowdSlot * std::min(air.streams_urgent, each.places) / each.places;
   }
@@ -129,18 +130,33 @@ void check_yield(const Convoy& convoy, const Stream& stream, Findings& findings)
 // Only a full channel or the car's limit lets it skip pictures, and only that limit more than every second
 // one.
 void check_skips(const Convoy& convoy, Findings& findings) {
-  if (convoy.group().station_share < 1) return;
   std::map<CarId, Instant> last;
   for (const Skipped& skipped : convoy.all<Skipped>()) {
     if (!skipped.asked) continue;
     const Instant before = std::exchange(last.try_emplace(skipped.car, kLongAgo).first->second, skipped.at);
-    if (to_seconds(skipped.at - before) * convoy.group().fps < 1.5 || convoy.group().fps < 2 * kFramesLeast)
+    const double fps = convoy.group().fps;
+    if (convoy.group().station_share == 1 &&
+        (to_seconds(skipped.at - before) * fps < 1.5 || fps < 2 * kFramesLeast))
       findings.violate(kSkippedTooMany, skipped.at,
                        convoy.name_of(skipped.car) + " sent under 15 frames a second");
     auto counts = counts_in<Air>(convoy, skipped.car, skipped.at - kSkipsOnFor, skipped.at + kCountLag);
     if (std::ranges::none_of(counts, &Air::tight))
       findings.violate(kSkippedWithRoom, skipped.at,
                        convoy.name_of(skipped.car) + " skipped a picture though the channel had room");
+  }
+}
+
+// One packet a frame is under the least rate, so it too needs a full channel or the car's limit.
+void check_squeezes(const Convoy& convoy, const Stream& stream, Findings& findings) {
+  if (convoy.group().frame_bytes() < kLeanFrameBytes) return;
+  for (const Frame& frame : stream.frames) {
+    if (frame.sent == nullptr || !frame.shrunk() || frame.asked->bytes > kPacketVideoBytes) continue;
+    auto counts =
+        counts_in<Air>(convoy, stream.sender, frame.capture() - kSkipsOnFor, frame.capture() + kCountLag);
+    if (std::ranges::none_of(counts, &Air::squeezed))
+      return findings.violate(
+          kSqueezedWithRoom, frame.capture(),
+          convoy.name_of(stream.sender) + " asked for one packet though the channel had room");
   }
 }
 
@@ -163,6 +179,7 @@ void check_channel(const Convoy& convoy, Findings& findings) {
     check_starving(convoy, stream, findings);
     check_overfilling(convoy, stream, findings);
     check_yield(convoy, stream, findings);
+    check_squeezes(convoy, stream, findings);
   }
 }
 

@@ -56,6 +56,7 @@ inline constexpr Rule kYieldedEarly{"failover", "yielded_early"};
 inline constexpr Rule kStarved{"failover", "starved"};
 inline constexpr Rule kStartedWhenFull{"failover", "started_on_full_channel"};
 inline constexpr Rule kStayedWhenOverfull{"failover", "stayed_on_overfull_channel"};
+inline constexpr Rule kSqueezedWithRoom{"failover", "one_packet_though_channel_had_room"};
 inline constexpr Rule kSkippedWithRoom{"failover", "skipped_though_channel_had_room"};
 inline constexpr Rule kSkippedTooMany{"failover", "under_15_frames_a_second"};
 inline constexpr Rule kOverStationLimit{"failover", "over_station_limit"};

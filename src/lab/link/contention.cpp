@@ -1,5 +1,4 @@
 #include "lab/link/contention.h"
-#include "car/channel/knob.h"
 
 #include <algorithm>
 #include <array>

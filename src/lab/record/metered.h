@@ -125,22 +125,26 @@ struct Crowd {
 struct Places {
   Instant at;
   CarId car{};
-  uint32_t places = 0;           // for streams of its smallest frames
+  uint32_t places = 0;           // for streams like those that it hears, at their smallest
   uint32_t streams_heard = 0;    // others, on the air throughout, of whose video it heard at least half
   uint32_t streams_waiting = 0;  // in its range, with its own
+  uint32_t places_most = 0;      // were all like the smallest of them
   bool are_taken() const { return streams_heard >= places; }
-  SIDELINK_FIELDS(at, car, places, streams_heard, streams_waiting)
+  SIDELINK_FIELDS(at, car, places, streams_heard, streams_waiting, places_most)
 };
 
 // At the same times.
 struct Air {
   Instant at;
   CarId car{};
-  bool tight = false;  // the streams in earshot do not fit at their smallest, unless some skip pictures
+  // The streams in earshot do not fit at their smallest unless some skip pictures, or its own does not fit
+  // the car's limit.
+  bool tight = false;
   bool may_give_way = false;    // its viewers stand, and an urgent stream in earshot has waited
   uint32_t streams_urgent = 0;  // on the air, in earshot
   Duration sent_most{};         // by the car, in any second that ended in this slot
-  SIDELINK_FIELDS(at, car, tight, may_give_way, streams_urgent, sent_most)
+  bool squeezed = false;        // those streams do not fit unless some go under two packets a frame
+  SIDELINK_FIELDS(at, car, tight, may_give_way, streams_urgent, sent_most, squeezed)
 };
 
 enum class Direction : uint8_t { kUp, kDown };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 #include <utility>
 
 #include "base/frame.h"
@@ -9,6 +10,7 @@
 #include "lab/link/direct.h"
 #include "lab/link/nr_pool.h"
 #include "lab/record/least_rate.h"
+#include "media/sources/true_sizes.h"
 
 namespace sidelink::lab {
 namespace {
@@ -25,8 +27,16 @@ constexpr double kLoadMax = 0.93;
 constexpr double kLoadMaxInSlots = 0.85;
 constexpr double kRoomMin = 0.08;
 constexpr double kSensedShare = 0.7;  // of that time, where there are such waits
-// Other traffic is averaged over so many slots, and cars may go by what they were told as long ago.
+// Other traffic is averaged over so many slots, and a car's figure may be a few slots old.
 constexpr size_t kForeignSlots = 16;
+constexpr size_t kForeignLagSlots = 4;
+
+constexpr uint8_t kHeardSlots = 12;  // a distant stream is decoded only now and then
+
+constexpr double kSceneMost = 1.4;  // a generated scene's detail, over its mean
+
+constexpr double kLimitUsed = 0.4;
+constexpr double kLimitFallsAt = 0.55;  // a busy ratio of 0.62, as a radio may misread it
 
 constexpr int kPlacesToKeepOne = 5;
 
@@ -59,11 +69,12 @@ void shift(std::span<uint32_t> slots) {
 Census::Census(const Group& group, const Propagation& propagation, double budget_share)
     : group_(group),
       propagation_(propagation),
-      smallest_frame_bytes_max_(std::max<double>(
-          kSmallestFrameBytes,
-          record::least_bytes_per_s_max(group.cellular.overhead_bytes, budget_share) / group.video.fps)),
+      least_bytes_per_s_max_(record::least_bytes_per_s_max(group.cellular.overhead_bytes, budget_share)),
+      smallest_frame_bytes_max_(
+          std::max<double>(kSmallestFrameBytes, least_bytes_per_s_max_ / group.video.fps)),
       cars_(propagation.cars(), {.load = least_load()}),
-      heard_(cars_.size() * cars_.size()) {}
+      heard_(cars_.size() * cars_.size()),
+      heard_lately_(heard_.size()) {}
 
 bool Census::is_lean() const {
   return group_.video.adapts() && (group_.video.built_in || !group_.video.file.empty());
@@ -98,6 +109,7 @@ void Census::note_sent(uint32_t car, size_t bytes, Instant start) {
 
 void Census::note_busy(uint32_t car, Duration in_all) {
   Car& each = cars_[car];
+  each.busy_us.front() = static_cast<uint32_t>((in_all - each.busy).count());
   const Duration foreign = in_all - std::exchange(each.busy, in_all) - std::exchange(each.video_known, 0us);
   const bool slots = group_.direct.nr_v2x && group_.direct.nr_v2x->described;
   const double load = to_ms(foreign) / to_ms(record::kCrowdSlot) / (slots ? 1 : kSensedShare);
@@ -107,22 +119,39 @@ void Census::note_busy(uint32_t car, Duration in_all) {
   if (loads.size() > kForeignSlots) loads.pop_back();
 }
 
-// What streams may take together. Cars go by what those in range have lately measured, so it has two bounds.
+// What streams may take together, by the other traffic at that car. It has two bounds, since that varies.
 Range Census::room_around(uint32_t car) const {
   const DirectSpec& direct = group_.direct;
-  Range foreign{INFINITY, 0};
-  for (uint32_t other = 0; direct.gives_busy_share && other < cars_.size(); ++other) {
-    if (propagation_.distance_m(car, other) > kEarshotM) continue;
-    const std::deque<double>& loads = cars_[other].foreign_loads;
-    if (loads.size() < kForeignSlots / 2) foreign.low = 0;
-    for (const double load : loads) foreign = {std::min(foreign.low, load), std::max(foreign.high, load)};
+  const std::deque<double>& loads = cars_[car].foreign_loads;
+  Range foreign{0, 0};
+  if (direct.gives_busy_share && !loads.empty()) {
+    const auto [low, high] = std::ranges::minmax(loads | std::views::take(kForeignLagSlots));
+    foreign = {loads.size() < kForeignSlots / 2 ? 0 : low, high};
   }
   const double most = direct.nr_v2x && direct.nr_v2x->described ? kLoadMaxInSlots : kLoadMax;
   const auto room = [&](double load) {
-    return foreign.high == 0 ? direct.channel_share
-                             : std::min(direct.channel_share, std::max(most - load, kRoomMin));
+    return std::min(direct.channel_share, load > 0 ? std::max(most - load, kRoomMin) : 1);
   };
   return {(1 - kReckoningError) * room(foreign.high), (1 + kReckoningError) * room(foreign.low)};
+}
+
+// The time for which it has sensed the channel, and the mean wait for access of what it has sent or decoded.
+double Census::real_load(uint32_t car) const {
+  const Duration wait = packet_time_as_told(group_.direct) - on_air(kPacketBytes);
+  return to_seconds(Duration(sum(cars_[car].busy_us)) + sum(cars_[car].datagrams) * wait);
+}
+
+// Whether streams that take so much at their smallest leave no room for `more`.
+bool Census::is_full(uint32_t car, double taken, double more) const {
+  const double share = (1 - kReckoningError) * group_.direct.channel_share;
+  return taken + more > share || (taken + more > room_around(car).low && real_load(car) + more > share);
+}
+
+// A stream that its convoy does not decode is only other traffic.
+bool Census::counts_for(uint32_t car, uint32_t other) const {
+  const uint32_t front = car - car % group_.cars;
+  const std::span convoy = std::span(heard_lately_).subspan(other * cars_.size() + front, group_.cars);
+  return propagation_.distance_m(car, other) <= kRangeM || std::ranges::max(convoy) > 0;
 }
 
 double Census::load_of(double frame_bytes) const { return load_of(frame_bytes, packet_time(group_.direct)); }
@@ -134,22 +163,45 @@ double Census::load_of(double frame_bytes, Duration each_packet) const {
 
 double Census::nominal_frame_bytes() const { return group_.video.bitrate_mbps * 1e6 / 8 / group_.video.fps; }
 
+void Census::note_video_heard(uint32_t from, uint32_t by) {
+  ++heard_[from * cars_.size() + by].front();
+  heard_lately_[from * cars_.size() + by] = kHeardSlots;
+}
+
 void Census::note_video(uint32_t car, size_t bytes) {
   cars_[car].video_bytes.front() += bytes;
   ++cars_[car].video_datagrams.front();
   cars_[car].left = false;
 }
 
-// A claim is believed only within what the promises allow, or what a hard scene has really taken. Else a
-// large one would excuse any wait.
-void Census::note_claim(uint32_t car, const wire::Claim& claim) {
-  const double bytes = std::max(smallest_frame_bytes_max_, group_.video.adapts() ? 0 : nominal_frame_bytes());
+// The load of the smallest frames that the promises allow. Those of a generated scene are known.
+double Census::claim_max() const {
   const Duration each_packet = packet_time_as_told(group_.direct);
-  const double allowed = (load_of(bytes, each_packet) - upkeep_load()) / (halves() ? 2 : 1);
-  const double taken = cars_[car].video_load * to_ms(each_packet) / to_ms(packet_time(group_.direct));
-  const bool may_be_hard = !group_.video.file.empty() || group_.video.detail > 1;
-  const double most = std::max(allowed, may_be_hard ? taken : 0) + upkeep_load();
-  cars_[car].load = std::min(std::max(claim.need.load_least, least_load()), most);
+  const VideoSpec& video = group_.video;
+  const double most =
+      load_of(std::max(smallest_frame_bytes_max_, video.adapts() ? 0 : nominal_frame_bytes()), each_packet);
+  if (!is_lean() || !video.file.empty()) return most;
+  const double pictures = halves() ? 2 : 1;
+  const double age_s = (pictures + 1) / video.fps;  // as after a loss
+  const double true_bytes =
+      kSceneMost * std::max(video.detail, 1.0) * media::true_frame_bytes(from_seconds(age_s));
+  const double lean_bytes = std::max<double>(kLeanFrameBytes, least_bytes_per_s_max_ / video.fps);
+  const double video_load = load_of(std::max(true_bytes, lean_bytes), each_packet) - upkeep_load();
+  return std::min(most, video_load / pictures + upkeep_load());
+}
+
+// A stream that has just begun has yet to show what it takes.
+double Census::believed_load(const Car& car) const {
+  if (!is_steady(car.video_datagrams)) return car.load;
+  // The oldest slot may be its first.
+  const uint32_t datagrams =
+      sum(car.video_datagrams) - car.video_datagrams.back() + std::ranges::max(car.video_datagrams);
+  return std::min(car.load, datagrams * to_seconds(packet_time_as_told(group_.direct)) + upkeep_load());
+}
+
+// A large claim would otherwise excuse any wait.
+void Census::note_claim(uint32_t car, const wire::Claim& claim) {
+  cars_[car].load = std::min(std::max(claim.need.load_least, least_load()), claim_max());
   cars_[car].unskipped_load = std::min(claim.need.unskipped_load(), 2 * cars_[car].load);
   if (claim.standing == wire::Standing::kWaiting) ++cars_[car].waiting_offers.front();
   cars_[car].left = claim.standing < wire::Standing::kSending;
@@ -164,7 +216,7 @@ record::Crowd Census::around(uint32_t car) const {
     crowd.streams_on_channel += slots.front() > 0 ? 1 : 0;
     const double distance = propagation_.distance_m(car, other);
     crowd.streams_in_earshot += other != car && distance < kEarshotM ? 1 : 0;
-    taken += distance < kEarshotM ? cars_[other].load : 0;
+    taken += counts_for(car, other) ? believed_load(cars_[other]) : 0;
     if (!is_steady(slots) || (group_.road_spacing_m > 0 && distance > kRangeM)) continue;
     if (other == car) crowd.own_bytes = sum(slots);
     ++crowd.streams_in_range;
@@ -175,7 +227,7 @@ record::Crowd Census::around(uint32_t car) const {
   const double load = cars_[car].load;
   const bool keeps_one =
       is_lean() && !group_.stands() && !cars_[car].urgent && kPlacesToKeepOne * load <= room.high;
-  crowd.full = taken > 0 && taken + (keeps_one ? 2 : 1) * load > room.low;
+  crowd.full = taken > 0 && is_full(car, taken, (keeps_one ? 2 : 1) * load);
   const double video_load = std::max(0.0, share / (crowd.streams_in_earshot + 1.0) - upkeep_load());
   crowd.equal_bytes_per_s =
       static_cast<uint64_t>(video_load / to_seconds(packet_time(group_.direct)) * kPacketVideoBytes);
@@ -188,6 +240,7 @@ record::Places Census::places_around(uint32_t car, Instant now) const {
   const bool judged = shrinks || (large && !group_.video.adapts());
   record::Places places{.streams_waiting = 1};
   double heard_load = 0;
+  double heard_least = 1;
   double load = shrinks ? cars_[car].load : nominal_load();
   for (uint32_t other = 0; other < cars_.size(); ++other) {
     const Car& each = cars_[other];
@@ -199,15 +252,27 @@ record::Places Census::places_around(uint32_t car, Instant now) const {
     if (!judged || ended || !is_steady(heard) || 2 * sum(heard) < sum(each.video_datagrams)) continue;
     ++places.streams_heard;
     heard_load += each.load;
+    heard_least = std::min(heard_least, each.load);
   }
   if (places.streams_heard > 0) load = std::min(load, heard_load / places.streams_heard);
-  places.places = std::max(1U, static_cast<uint32_t>(room_around(car).high / load));
+  const double room = room_around(car).high;
+  places.places = std::max(1U, static_cast<uint32_t>(room / load));
+  places.places_most = static_cast<uint32_t>(room / std::min(load, heard_least));
   return places;
+}
+
+// Whether frames of that load would take most of the car's limit, which falls steeply on a busy channel.
+bool Census::is_held_by_limit(uint32_t car, double load) const {
+  const double share = group_.direct.station_share;
+  return share < 1 &&
+         (load > kLimitUsed * share || to_seconds(Duration(sum(cars_[car].busy_us))) > kLimitFallsAt);
 }
 
 record::Air Census::air_around(uint32_t car) const {
   record::Air air{.sent_most = cars_[car].sent_most};
+  const double lean_load = load_of(kLeanFrameBytes, packet_time_as_told(group_.direct));
   double unskipped = 0;
+  double lean = 0;
   for (uint32_t other = 0; other < cars_.size(); ++other) {
     const Car& each = cars_[other];
     if (propagation_.distance_m(car, other) >= kEarshotM) continue;
@@ -216,21 +281,22 @@ record::Air Census::air_around(uint32_t car) const {
     if (sum(each.video_bytes) == 0 && other != car) continue;
     air.streams_urgent += urgent ? 1 : 0;
     unskipped += std::max(each.load, each.unskipped_load);
+    lean += std::max({each.load, each.unskipped_load, lean_load});
   }
-  air.tight = unskipped > room_around(car).low;
+  air.tight = is_full(car, unskipped, 0) || is_held_by_limit(car, to_seconds(cars_[car].sent_most));
+  air.squeezed = air.tight || is_full(car, lean, 0) || is_held_by_limit(car, lean_load);
   return air;
 }
 
 void Census::next_slot() {
   for (Car& car : cars_) {
     car.sent_most = 0us;
-    if (const uint32_t datagrams = sum(car.video_datagrams); datagrams > 0) {
-      const double load = datagrams * to_seconds(packet_time(group_.direct));
-      car.video_load = std::max(load, std::lerp(car.video_load, load, 1.0 / kForeignSlots));
-    }
-    for (Slots* slots : {&car.video_bytes, &car.video_datagrams, &car.waiting_offers}) shift(*slots);
+    for (Slots* slots :
+         {&car.video_bytes, &car.video_datagrams, &car.waiting_offers, &car.datagrams, &car.busy_us})
+      shift(*slots);
   }
   for (Slots& slots : heard_) shift(slots);
+  for (uint8_t& slots : heard_lately_) slots -= slots > 0 ? 1 : 0;
 }
 
 }  // namespace sidelink::lab

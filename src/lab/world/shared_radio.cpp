@@ -1,5 +1,4 @@
 #include "lab/world/shared_radio.h"
-#include "car/channel/knob.h"
 
 #include "lab/link/contention.h"
 #include "lab/link/nr_channel.h"
@@ -26,29 +25,10 @@ std::unique_ptr<Medium> medium_of(const Group& group, uint32_t convoys, Dice dic
 }
 
 Medium::Category category_of(const DirectSpec& spec, ByteView datagram) {
-  if (!spec.nr_v2x && KNOB(VOICE, 0) && !datagram.empty() && (KNOB(VOICE, 0) == 2 || wire::kind_of(datagram) != wire::Kind::kVideo)) return Medium::kVoice;
   if (!spec.nr_v2x) return spec.priority && wire::is_request(datagram) ? Medium::kVoice : Medium::kBestEffort;
   if (datagram.empty()) return Medium::kSafety;
   return wire::kind_of(datagram) == wire::Kind::kVideo ? Medium::kBestEffort : Medium::kVoice;
 }
-
-struct Account {
-  struct Row { double n = 0, bytes = 0, due = 0, heard = 0, hit = 0; };
-  std::map<std::string, Row> rows; std::map<std::string, double> pairs; double end = 1;
-  struct Last { RunTime start, end; std::string name; uint32_t from; };
-  std::deque<Last> last;
-  void note(const Medium::Outcome& o, ByteView d, const Propagation& p) {
-    std::string name = d.empty() ? "beacon" : wire::is_request(d) ? "request" : "kind" + std::to_string(int(*wire::kind_of(d)));
-    Row& r = rows[name]; r.n++; r.bytes += d.size(); end = to_seconds(o.end);
-    for (uint32_t c = 0; c < p.cars(); ++c) if (c != o.from && p.distance_m(c, o.from) < 16) { r.due++; r.heard += std::ranges::count(o.heard_by, c); }
-    for (auto& l : last) if (l.from != o.from && l.end > o.start && p.distance_m(l.from, o.from) < 400) pairs[std::min(name, l.name) + "+" + std::max(name, l.name)]++;
-    last.push_back({o.start, o.end, name, o.from}); if (last.size() > 30) last.pop_front();
-  }
-  ~Account() {
-    for (auto& [k, r] : rows) fprintf(stderr, "%s %.0f/s %.0fB lost %.1f%%\n", k.c_str(), r.n / end, r.bytes / r.n, 100 - 100 * r.heard / r.due);
-    for (auto& [k, n] : pairs) if (n / end > 0.5) fprintf(stderr, "%s %.1f; ", k.c_str(), n / end);
-  }
-} account;
 
 }  // namespace
 
@@ -177,7 +157,8 @@ void SharedRadio::advance(RunTime now) {
     } else if (const std::optional<Medium::Outcome> outcome = channel_->step()) {
       std::deque<Queued>& queue = queued_[outcome->from][outcome->category];
       const Queued& queued = queue.front();
-      if (KNOB(LOG, 0)) account.note(*outcome, queued.datagram, channel_->propagation());
+      if (!outcome->dropped) census_.note_heard(outcome->from);
+      for (const uint32_t car : outcome->heard_by) census_.note_heard(car);
       queued.datagram.empty() ? count_beacon(*outcome, queued.sent) : deliver(*outcome, queued);
       queue.pop_front();
     }
