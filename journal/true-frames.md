@@ -34,7 +34,25 @@ The model was checked with the old product and the old encoder's fit, on `six-to
 | town (`detail` 2 then) | 40.7% | 42.0% | 14.3% | 18.0% |
 | forest (4.5 then) | 85.9% | 81.6% | 58.2% | 48.1% |
 
+## The second fit
+
+The table above was made before the codec's last changes. With the same command, the night town now takes 877, 1,342, 1,653 and 2,220 bytes at ages 1, 2, 3 and 6, and 3,582 as a key frame.
+These are the seven clips over 220 frames:
+
+| clip | 1 picture | 2 | 3 | 6 | key frame |
+| --- | --- | --- | --- | --- | --- |
+| dusk highway | 397 | 592 | 713 | 902 | 1,717 |
+| drizzle | 559 | 784 | 909 | 1,124 | 1,973 |
+| freeway | 584 | 808 | 956 | 1,169 | 1,757 |
+| **night town, the median** | 807 | 1,228 | 1,499 | 1,931 | 3,235 |
+| suburb | 1,301 | 1,856 | 2,177 | 2,806 | 4,185 |
+| town | 1,623 | 2,214 | 2,692 | 3,738 | 8,180 |
+| forest | 2,938 | 4,084 | 4,761 | 5,768 | 7,850 |
+
+The fit is now `900 x age^0.58`, up to 3,600. It follows the dearer 110 frames, and is at or above both samples at every age. It matters more than its 18% suggest,
+because a median frame with a fresh reference now fits one packet. A standing camera takes about half, which the generator does not know, so its jams are harder than real ones.
+
 ## Acknowledgements
 
-Among other streams, receivers acknowledged every third or sixth frame. They now acknowledge about 15 a second, which is every frame of a halved stream. To pay for that, only the routine feedback
-every 225 ms carries reports of other streams. With the old encoder's sizes in `jam`, every frame in place of every second changed missed frames from 73.5 to 72.4%, and cost beacons half a point.
+Among other streams, receivers acknowledged every third or sixth frame. They then acknowledged about 15 a second, which is every frame of a halved stream. To pay for that, only the routine feedback
+every 225 ms carries reports of other streams. With the old encoder's sizes in `jam`, every frame in place of every second changed missed frames from 73.5 to 72.4%, and cost beacons half a point. [Complaints](complaints.md) have since replaced most of them.

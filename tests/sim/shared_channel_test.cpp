@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "lab/check/convoy.h"
 #include "sim/judged_run.h"
 #include "support/known_bug.h"
 

@@ -283,7 +283,8 @@ record::Air Census::air_around(uint32_t car) const {
     unskipped += std::max(each.load, each.unskipped_load);
     lean += std::max({each.load, each.unskipped_load, lean_load});
   }
-  air.tight = is_full(car, unskipped, 0) || is_held_by_limit(car, to_seconds(cars_[car].sent_most));
+  const double own = std::max(to_seconds(cars_[car].sent_most), kSensedShare * cars_[car].unskipped_load);
+  air.tight = is_full(car, unskipped, 0) || is_held_by_limit(car, own);
   air.squeezed = air.tight || is_full(car, lean, 0) || is_held_by_limit(car, lean_load);
   return air;
 }
