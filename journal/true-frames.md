@@ -49,7 +49,7 @@ These are the seven clips over 220 frames:
 | town | 1,623 | 2,214 | 2,692 | 3,738 | 8,180 |
 | forest | 2,938 | 4,084 | 4,761 | 5,768 | 7,850 |
 
-The fit is now `900 x age^0.58`, up to 3,600. It follows the dearer 110 frames, and is at or above both samples at every age. It matters more than its 18% suggest,
+No power of the age fits that. The fit is now 880 bytes and 520 more for each doubling of the age, up to 3,600. (The trials in [complaints](complaints.md) had `900 x age^0.58`.) It follows the dearer 110 frames, and is at or above both samples at every age. It matters more than its 18% suggest,
 because a median frame with a fresh reference now fits one packet. A standing camera takes about half, which the generator does not know, so its jams are harder than real ones.
 
 ## Acknowledgements

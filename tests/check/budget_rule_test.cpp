@@ -185,9 +185,9 @@ TEST(BudgetRule, AGeneratedFrameIsNotShrunkUnderTrueSize) {
 TEST(BudgetRule, AStandInForOurEncoderIsNotShrunkUnderWhatATrueKeyFrameTakes) {
   Drive drive;
   drive.run.groups[0].own_encoder = true;
-  drive.resize(10, 10, 3250);
+  drive.resize(10, 10, 3600);
   EXPECT_THAT(drive.broken(), nothing());
-  drive.resize(20, 20, 3200);
+  drive.resize(20, 20, 3550);
   EXPECT_THAT(drive.broken(), only(kUnderTrueSize));
 }
 

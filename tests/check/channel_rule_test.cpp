@@ -61,6 +61,7 @@ TEST(ChannelRule, ACarsLimitExcusesSkipsOnlyWhileItBinds) {
 
 TEST(ChannelRule, AFrameIsAskedToFitOnePacketOnlyOnAFullChannel) {
   Drive drive;
+  drive.add(Air{.at = capture_of(9), .car = kSender});
   drive.add(SizeAsked{capture_of(10), kSender, 10, kSqueezedFrameBytes, true});
   EXPECT_THAT(drive.broken(), only(kSqueezedWithRoom));
   drive.add(Air{.at = capture_of(10), .car = kSender, .squeezed = true});

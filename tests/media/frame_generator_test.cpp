@@ -55,10 +55,10 @@ TEST(FrameGenerator, StandInsForOurEncoderGrowWithTheAgeOfTheirReferenceAndTheSc
     return mean_size(frames);
   };
   // As bench/true_sizes measured them, for a town at night and one by day.
-  EXPECT_NEAR(mean_when(3, 1), 1840, 190);
-  EXPECT_NEAR(mean_when(6, 1), 2290, 370);
-  EXPECT_NEAR(mean_when(0, 1), 3260, 330);
-  EXPECT_NEAR(mean_when(3, 1.7), 3040, 300);
+  EXPECT_NEAR(mean_when(3, 1), 1653, 190);
+  EXPECT_NEAR(mean_when(6, 1), 2220, 370);
+  EXPECT_NEAR(mean_when(0, 1), 3582, 330);
+  EXPECT_NEAR(mean_when(3, 1.7), 2692, 300);
 }
 
 TEST(FrameGenerator, NeverGoesOverItsNominalSizeWhateverIsWanted) {

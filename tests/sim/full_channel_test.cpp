@@ -31,7 +31,8 @@ TEST(FullChannel, FreshReferencesLetSixTownsShareIt) {
 }
 
 TEST(FullChannel, AJamHasTwiceTheViewsAtHalfTheRateAndResendsGoOn) {
-  const auto summary = summary_of("detail = 1", "turns = true", kJam + "start_s = [0, 2]", true);
+  // No frame of this scene fits one packet.
+  const auto summary = summary_of("detail = 1.25", "turns = true", kJam + "start_s = [0, 2]", true);
   EXPECT_GT(summary["frames"]["causes"]["skipped"].get<int>(), 1000);
   EXPECT_GT(summary["frames"]["unsent_share"].get<double>(),
             summary["channel"]["waiting_share"].get<double>());
@@ -45,6 +46,13 @@ TEST(FullChannel, AnUrgentViewDoesNotWaitInAJam) {
       kJam + "start_s = [0, 5], session_s = [3, 9], idle_s = [1, 3], urgent_share = 0.3")["frames"];
   EXPECT_LT(frames["urgent_first_ms_p90"].get<double>(), 800);
   EXPECT_GT(frames["first_ms_p99"].get<double>(), 3000);
+}
+
+// A stream that spent its second's share early used to fall silent for so long that it ended.
+TEST(FullChannel, AStreamAtItsCarsLimitSkipsEvenlyAndGoesOn) {
+  const auto summary = summary_of("detail = 2.5", "station_share = 0.03", "count = 2, channel = 2");
+  EXPECT_EQ(summary["frames"]["causes"].value("not_sent", 0), 0);
+  EXPECT_LT(summary["frames"]["blank_share"].get<double>(), 0.03);
 }
 
 TEST(FullChannel, CarsKeepToThreePercentOfEverySecondAndStillGiveAView) {

@@ -15,9 +15,8 @@ inline constexpr Duration kTenure = 30s;
 // For a stream that is before ours to act, though some of its offers are lost.
 inline constexpr Duration kPatience = 1s;
 
-// For what is only in doubt. A stream that holds back for no longer does not call the channel full. Its
-// viewers are owed a picture or that word within half a second.
-inline constexpr Duration kHesitation = 450ms;
+// For what is only in doubt. A stream that holds back for no longer does not call the channel full.
+inline constexpr Duration kHesitation = 600ms;
 
 // A stream that has waited this long minds only the streams that can hear it, and none overtakes it.
 inline constexpr Duration kOverdue = 15s;

@@ -11,6 +11,7 @@ constexpr Duration kCountedFor = 1s + 70ms;
 // Video stops at this part of the limit, and aims at a lower one, since frames vary.
 constexpr double kVideoPart = 0.94;
 constexpr double kVideoPartAimed = 0.8;
+constexpr Duration kAheadBorne = 40ms;
 
 // From this busy share on, a station sends for one part in kSteepness x (busy - kBusy) / busy of the time.
 constexpr double kBusy = 0.62;
@@ -35,8 +36,12 @@ bool StationLimit::take(Duration airtime, Instant now) {
   if (!has_room(airtime, share_, now)) return false;
   sent_.emplace_back(now, airtime);
   taken_ += airtime;
+  paid_until_ =
+      std::min(std::max(paid_until_, now) + from_seconds(to_seconds(airtime) / video_share()), now + 1s);
   return true;
 }
+
+bool StationLimit::is_ahead(Instant now) const { return paid_until_ - now > kAheadBorne; }
 
 bool StationLimit::has_room_for_video(Duration airtime, Instant now) {
   return has_room(airtime, kVideoPart * share_, now);

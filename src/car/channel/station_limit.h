@@ -17,6 +17,8 @@ class StationLimit {
   void note_busy(double busy_share);  // as the radio senses the channel
   double video_share() const;         // that video may take, so that short messages have the rest
 
+  // It has lately sent faster than it can go on, and would soon have to fall silent for the rest of a second.
+  bool is_ahead(Instant now) const;
   bool has_room_for_video(Duration airtime, Instant now);
   // Whether there was room, which is then taken.
   bool take(Duration airtime, Instant now);
@@ -28,6 +30,7 @@ class StationLimit {
   double share_;
   std::deque<std::pair<Instant, Duration>> sent_;
   Duration taken_{};  // by those
+  Instant paid_until_ = kLongAgo;
 };
 
 }  // namespace sidelink::car

@@ -77,10 +77,12 @@ void check_starving(const Convoy& convoy, const Stream& stream, Findings& findin
   uint32_t rounds = 0;
   Duration urgent{};  // the part of the channel's places that urgent views took, over that time
   for (const Places& each : places_in(convoy, stream.sender, since, until)) {
-    const uint32_t places = std::max(each.places, each.places_most);
-    rounds = std::max(rounds, (each.streams_waiting + places - 1) / places);
-    for (const Air& air : counts_in<Air>(convoy, stream.sender, each.at, each.at))
+    uint32_t places = each.places;
+    for (const Air& air : counts_in<Air>(convoy, stream.sender, each.at, each.at)) {
       urgent += kCrowdSlot * std::min(air.streams_urgent, each.places) / each.places;
+      places = std::max(places, air.places_most);
+    }
+    rounds = std::max(rounds, (each.streams_waiting + places - 1) / places);
   }
   if (rounds > 0 && until - since - urgent > rounds * kRound)
     findings.violate(
@@ -148,7 +150,7 @@ void check_skips(const Convoy& convoy, Findings& findings) {
 
 // One packet a frame is under the least rate, so it too needs a full channel or the car's limit.
 void check_squeezes(const Convoy& convoy, const Stream& stream, Findings& findings) {
-  if (convoy.group().frame_bytes() < kLeanFrameBytes) return;
+  if (convoy.all<Air>().empty() || convoy.group().frame_bytes() < kLeanFrameBytes) return;
   for (const Frame& frame : stream.frames) {
     if (frame.sent == nullptr || !frame.shrunk() || frame.asked->bytes > kPacketVideoBytes) continue;
     auto counts =

@@ -128,9 +128,8 @@ struct Places {
   uint32_t places = 0;           // for streams like those that it hears, at their smallest
   uint32_t streams_heard = 0;    // others, on the air throughout, of whose video it heard at least half
   uint32_t streams_waiting = 0;  // in its range, with its own
-  uint32_t places_most = 0;      // were all like the smallest of them
   bool are_taken() const { return streams_heard >= places; }
-  SIDELINK_FIELDS(at, car, places, streams_heard, streams_waiting, places_most)
+  SIDELINK_FIELDS(at, car, places, streams_heard, streams_waiting)
 };
 
 // At the same times.
@@ -144,7 +143,8 @@ struct Air {
   uint32_t streams_urgent = 0;  // on the air, in earshot
   Duration sent_most{};         // by the car, in any second that ended in this slot
   bool squeezed = false;        // those streams do not fit unless some go under two packets a frame
-  SIDELINK_FIELDS(at, car, tight, may_give_way, streams_urgent, sent_most, squeezed)
+  uint32_t places_most = 0;     // were all streams like the smallest that it hears
+  SIDELINK_FIELDS(at, car, tight, may_give_way, streams_urgent, sent_most, squeezed, places_most)
 };
 
 enum class Direction : uint8_t { kUp, kDown };

@@ -240,7 +240,6 @@ record::Places Census::places_around(uint32_t car, Instant now) const {
   const bool judged = shrinks || (large && !group_.video.adapts());
   record::Places places{.streams_waiting = 1};
   double heard_load = 0;
-  double heard_least = 1;
   double load = shrinks ? cars_[car].load : nominal_load();
   for (uint32_t other = 0; other < cars_.size(); ++other) {
     const Car& each = cars_[other];
@@ -252,12 +251,9 @@ record::Places Census::places_around(uint32_t car, Instant now) const {
     if (!judged || ended || !is_steady(heard) || 2 * sum(heard) < sum(each.video_datagrams)) continue;
     ++places.streams_heard;
     heard_load += each.load;
-    heard_least = std::min(heard_least, each.load);
   }
   if (places.streams_heard > 0) load = std::min(load, heard_load / places.streams_heard);
-  const double room = room_around(car).high;
-  places.places = std::max(1U, static_cast<uint32_t>(room / load));
-  places.places_most = static_cast<uint32_t>(room / std::min(load, heard_least));
+  places.places = std::max(1U, static_cast<uint32_t>(room_around(car).high / load));
   return places;
 }
 
@@ -273,6 +269,7 @@ record::Air Census::air_around(uint32_t car) const {
   const double lean_load = load_of(kLeanFrameBytes, packet_time_as_told(group_.direct));
   double unskipped = 0;
   double lean = 0;
+  double least = cars_[car].load;
   for (uint32_t other = 0; other < cars_.size(); ++other) {
     const Car& each = cars_[other];
     if (propagation_.distance_m(car, other) >= kEarshotM) continue;
@@ -281,8 +278,10 @@ record::Air Census::air_around(uint32_t car) const {
     if (sum(each.video_bytes) == 0 && other != car) continue;
     air.streams_urgent += urgent ? 1 : 0;
     unskipped += std::max(each.load, each.unskipped_load);
+    if (is_steady(heard_[other * cars_.size() + car])) least = std::min(least, each.load);
     lean += std::max({each.load, each.unskipped_load, lean_load});
   }
+  if (group_.video.adapts()) air.places_most = static_cast<uint32_t>(room_around(car).high / least);
   const double own = std::max(to_seconds(cars_[car].sent_most), kSensedShare * cars_[car].unskipped_load);
   air.tight = is_full(car, unskipped, 0) || is_held_by_limit(car, own);
   air.squeezed = air.tight || is_full(car, lean, 0) || is_held_by_limit(car, lean_load);

@@ -12,11 +12,14 @@ namespace sidelink::media {
 
 // `reference_age` is from its reference's capture to its own, and none for a key frame.
 inline double true_frame_bytes(std::optional<Duration> reference_age) {
-  constexpr double kNextPictureBytes = 900;  // a thirtieth of a second after its reference
-  constexpr double kGrowthWithAge = 0.58;
+  constexpr double kNextPictureBytes = 880;  // a thirtieth of a second after its reference
+  constexpr double kBytesPerDoubling = 520;  // of that age
+  constexpr double kGrowthWhenYounger = 0.6;
   constexpr double kKeyBytes = 3600;
   if (!reference_age) return kKeyBytes;
-  return std::min(kKeyBytes, kNextPictureBytes * std::pow(30 * to_seconds(*reference_age), kGrowthWithAge));
+  const double pictures = 30 * to_seconds(*reference_age);
+  if (pictures < 1) return kNextPictureBytes * std::pow(pictures, kGrowthWhenYounger);
+  return std::min(kKeyBytes, kNextPictureBytes + kBytesPerDoubling * std::log2(pictures));
 }
 
 }  // namespace sidelink::media
