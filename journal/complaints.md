@@ -35,6 +35,9 @@ Commit 9508ebbe has the switches. These are percent under `sim`, with the second
 | offers every 480 ms in company, not 230 | `passing`, 2 x 40 s | missed | 13.2 | 13.1 |
 | that, and feedback every 400 ms | `jam`, 30 s | blank; beacons | 31.6; 11.3 | 29.1; 10.2 |
 
+Offers are now rarer only among eight streams or more, where that pays. With any company, seed 30 of the fault search broke `withheld_in_doubt`: a frame was whole after 49.5 ms, with the clocks 0.4 ms in doubt.
+That is the known issue A35, which this does not mend.
+
 With the first fit, complaints gave `jam` only a point, because no frame fitted one packet either way.
 
 ## What lost

@@ -50,7 +50,7 @@ TEST(FullChannel, AnUrgentViewDoesNotWaitInAJam) {
 
 // A stream that spent its second's share early used to fall silent for so long that it ended.
 TEST(FullChannel, AStreamAtItsCarsLimitSkipsEvenlyAndGoesOn) {
-  const auto summary = summary_of("detail = 2.5", "station_share = 0.03", "count = 2, channel = 2");
+  const auto summary = summary_of("detail = 2", "station_share = 0.03", "count = 2, channel = 2");
   EXPECT_EQ(summary["frames"]["causes"].value("not_sent", 0), 0);
   EXPECT_LT(summary["frames"]["blank_share"].get<double>(), 0.03);
 }

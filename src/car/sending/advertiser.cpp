@@ -1,13 +1,16 @@
 #include "car/sending/advertiser.h"
 
+#include <bit>
+
 namespace sidelink::car {
 namespace {
 
 constexpr Duration kOfferGapQuick = 125ms;
 
-// A car that waits to join a stream on the air must not lose a second to a fade and a collision. Among other
+// A car that waits to join a stream on the air must not lose a second to a fade and a collision. Among many
 // streams the air is too dear for that, and it hails the stream instead.
 constexpr Duration kOfferGapOnAir = 230ms;
+constexpr int kManyStreams = 7;
 
 // Each new signature costs every car in range a check, so an offer is repeated unchanged for as long as it is
 // true.
@@ -27,8 +30,8 @@ void Advertiser::advertise(Vacancy vacancy, Instant now) {
   if (new_standing && in_company) quick_left_ = kFirstOffers;
   const bool placed = context_.pose && !context_.pose->expired(now);
   const bool quick = vacancy != Vacancy::kNone && !placed && !in_company;
-  const bool joinable =
-      vacancy != Vacancy::kNone && context_.channel.has_place() && !context_.channel.is_crowded(now);
+  const bool joinable = vacancy != Vacancy::kNone && context_.channel.has_place() &&
+                        std::popcount(claim.neighbours) < kManyStreams;
   const Duration gap = quick ? kOfferGapQuick : joinable ? kOfferGapOnAir : kOfferGap;
   if (quick_left_ == 0 && hailed_left_ == 0 && !new_standing && now - sent_at_ < gap) return;
 
