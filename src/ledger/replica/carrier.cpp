@@ -73,9 +73,10 @@ bool Carrier::copy(const Order& order, Work& work) {
   const bool due = !work.copied || context_.now - work.copy_began >= kCopyLasts;
   if (due && !work.copying && !homes.empty() && work.tried.empty()) {
     work.copying = true;
-    work.copy_began = context_.now;
+    const Duration behind = context_.now - std::exchange(work.copy_began, context_.now);
     homes = context_.in_turn(std::move(homes), context_.entropy.next());
-    copier_.start(order.shard, *work.tried.insert(homes.front()).first, {});
+    copier_.start(order.shard, *work.tried.insert(homes.front()).first,
+                  {.behind = std::min(behind, kLiveFor)});
   }
   return work.copied && homes.size() >= quorum_of(context_.layout.epoch(order.shard), order) &&
          !context_.record_failed;
@@ -90,9 +91,11 @@ bool Carrier::fill(const Order& order, Work& work) {
   const size_t merged = std::ranges::count_if(deciders_of(epoch, order),
                                               [&](SiteId home) { return work.merged.contains(home); });
   if (merged < quorum_of(epoch, order)) {
+    const Duration behind =
+        context_.caught_up[shard] ? 0s : std::min(context_.now - work.copy_began, kLiveFor);
     for (const SiteId home : sources(order)) {
       if (!work.merged.contains(home) && work.tried.insert(home).second && work.filling.insert(home).second)
-        filler_.start(shard, home, {.whole = true});
+        filler_.start(shard, home, {.whole = true, .behind = behind});
     }
     return false;
   }
@@ -164,12 +167,10 @@ size_t Carrier::takers_needed(Shard shard) const {
 
 // Whether the shard's present homes have all that this disk took in the ended epoch. A disk that has been
 // replaced since is no witness, whatever its site was.
-bool Carrier::has_passed_on(const SiteIncarnation& seen, Shard shard) {
-  const SiteId home = seen.site;
+bool Carrier::has_passed_on(SiteId home, Shard shard) {
   roster_.watch(home);
   if (roster_.has_revived(home, shard)) return false;
   const Epoch& epoch = context_.layout.epoch(shard);
-  if (!epoch.has(home)) return roster_.is_newest(seen) && roster_.has_handed_in(home, shard);
   return epoch.founder(home) != Incarnation{} && roster_.caught_up(home, shard) &&
          (roster_.is_newest({home, epoch.founder(home)}) || roster_.has_handed_in(home, shard));
 }
@@ -178,8 +179,8 @@ bool Carrier::has_passed_on(const SiteIncarnation& seen, Shard shard) {
 bool Carrier::only_missed_the_move(Shard shard) {
   const auto ended = context_.revived_with.find(shard);
   if (!context_.revived[shard] || ended == context_.revived_with.end()) return false;
-  const size_t witnesses = std::ranges::count_if(
-      ended->second, [&](const SiteIncarnation& seen) { return has_passed_on(seen, shard); });
+  const size_t witnesses =
+      std::ranges::count_if(ended->second, [&](SiteId home) { return has_passed_on(home, shard); });
   return 2 * witnesses >= ended->second.size();
 }
 
