@@ -37,17 +37,86 @@ void LiveRows::add(std::span<const Row> rows, bool folded) {
     if (row.key.section() != Section::kEntries) continue;
     OfShard& shard = shards_[row.key.shard()];
     const std::scoped_lock lock(shard.mutex);
-    const auto [found, is_new] = shard.rows.try_emplace(row.key);
-    Totals& totals = found->second;
-    if (raise(totals, row) || is_new) totals.changed = now_;
+    Totals& totals = shard.rows[row.key];
+    if (raise(totals, row) || totals.changed == kLongAgo) totals.changed = now_;
     if (!folded && std::exchange(totals.folded, false)) ++shard.unfolded;
   }
 }
 
+// This thread alone changes the rows, so it reads them without the lock.
+LiveRows::Growth LiveRows::growth(const KeyRange& range, const Find& find, bool with_rows) {
+  OfShard& shard = shards_[range.first.shard()];
+  if (shard.unfolded == 0) return {};
+  std::vector<RowKey> unknown;
+  for (const auto& [key, totals] : shard.rows) {
+    if (!totals.folded && !totals.is_known && range.holds(key)) unknown.push_back(key);
+  }
+  std::ranges::sort(unknown, std::less{});
+  const std::vector<Row> found = find(unknown);
+  auto stored = found.begin();
+  for (const std::scoped_lock lock(shard.mutex); const RowKey& key : unknown) {
+    while (stored != found.end() && stored->key < key) ++stored;
+    const bool is_there = stored != found.end() && stored->key == key;
+    Totals& totals = shard.rows.at(key);
+    if (is_there) raise(totals, *stored);
+    totals.stored = is_there ? digest(*stored) : 0;
+    totals.is_known = true;
+  }
+
+  Growth growth;
+  absl::flat_hash_map<RowKey, uint64_t, RowKeyHash> cars;
+  for (const auto& [key, totals] : shard.rows) {
+    if (totals.folded || !range.holds(key)) continue;
+    Row row = row_of(key, totals);
+    const uint64_t change = totals.stored ^ digest(row);
+    if (change == 0) continue;
+    cars[branch(key, Level::kCar).first] ^= change;
+    if (with_rows) growth.rows.push_back(std::move(row));
+  }
+  for (const auto& [car, change] : cars) growth.cars.push_back({car, change});
+  std::ranges::sort(growth.cars, std::less{}, &Summary::key);
+  normalize(growth.rows);
+  return growth;
+}
+
 void LiveRows::note_folded(Shard shard) {
   const std::scoped_lock lock(shards_[shard].mutex);
-  for (auto& [key, totals] : shards_[shard].rows) totals.folded = true;
+  for (auto& [key, totals] : shards_[shard].rows) {
+    if (!std::exchange(totals.folded, true)) totals.stored = digest(row_of(key, totals));
+  }
   shards_[shard].unfolded = 0;
+}
+
+void LiveRows::note_changed_in_tables(std::span<const Row> rows) {
+  for (const Row& row : rows) {
+    OfShard& shard = shards_[row.key.shard()];
+    const auto found = shard.rows.find(row.key);
+    if (found == shard.rows.end()) continue;
+    const std::scoped_lock lock(shard.mutex);
+    raise(found->second, row);
+    found->second.is_known = false;
+  }
+}
+
+void LiveRows::doubt_tables() {
+  for (OfShard& shard : shards_) {
+    const std::scoped_lock lock(shard.mutex);
+    for (auto& [key, totals] : shard.rows) totals.is_known = false;
+  }
+}
+
+std::pair<uint32_t, bool> LiveRows::name(const RowKey& key) {
+  OfShard& shard = shards_[key.shard()];
+  const std::scoped_lock lock(shard.mutex);
+  uint32_t& name = shard.rows[key].name;
+  if (name != 0) return {name, false};
+  return {name = ++shard.names, true};
+}
+
+void LiveRows::forget_names(Shard shard) {
+  const std::scoped_lock lock(shards_[shard].mutex);
+  for (auto& [key, totals] : shards_[shard].rows) totals.name = 0;
+  shards_[shard].names = 0;
 }
 
 size_t LiveRows::count_unfolded(Shard shard) const {
@@ -55,21 +124,33 @@ size_t LiveRows::count_unfolded(Shard shard) const {
   return shards_[shard].unfolded;
 }
 
-std::vector<Row> LiveRows::select(const KeyRange& range, const auto& wanted) const {
-  std::vector<Row> rows;
+void LiveRows::each(const KeyRange& range, const auto& visit) const {
   for (size_t number = range.first.shard(); number <= range.last.shard(); ++number) {
     if (branch(shard_range(number).first, Level::kSection).last < range.first) continue;
     const OfShard& shard = shards_[number];
     const std::scoped_lock lock(shard.mutex);
-    std::vector<std::pair<RowKey, const Totals*>> found;
     for (const auto& [key, totals] : shard.rows) {
-      if (wanted(totals) && range.holds(key)) found.emplace_back(key, &totals);
+      if (range.holds(key)) visit(key, totals);
     }
-    std::ranges::sort(found, std::less{}, &decltype(found)::value_type::first);
-    if (rows.empty()) rows.reserve(found.size());
-    for (const auto& [key, totals] : found) rows.push_back(row_of(key, *totals));
   }
+}
+
+std::vector<Row> LiveRows::select(const KeyRange& range, const auto& wanted) const {
+  std::vector<Row> rows;
+  each(range, [&](const RowKey& key, const Totals& totals) {
+    if (wanted(totals)) rows.push_back(row_of(key, totals));
+  });
+  normalize(rows);
   return rows;
+}
+
+std::set<RowKey> LiveRows::unfolded_days(const KeyRange& range) const {
+  std::set<RowKey> days;
+  each({branch(range.first, Level::kDay).first, branch(range.last, Level::kDay).last},
+       [&](const RowKey& key, const Totals& totals) {
+         if (!totals.folded) days.insert(branch(key, Level::kDay).first);
+       });
+  return days;
 }
 
 std::vector<Row> LiveRows::unfolded(const KeyRange& range) const {
@@ -81,19 +162,17 @@ std::vector<Row> LiveRows::changed_within(Duration span, const KeyRange& range) 
                 [since = now_.load() - span](const Totals& totals) { return totals.changed >= since; });
 }
 
-void LiveRows::add_to(Page& page, const Listing& listing,
-                      const std::function<Page(const Listing&)>& list) const {
+void LiveRows::add_to(Page& page, const Listing& listing, const Find& find) const {
   if (listing.level != Level::kCar || page.summaries.empty()) return;
-  page.rows = changed_within(
-      kLiveFor, {page.summaries.front().key, branch(page.summaries.back().key, Level::kCar).last});
-  std::vector<Row> others;
-  for (const RowKey& key : listing.also) {
-    if (!std::ranges::binary_search(page.rows, key, std::less{}, &Row::key) &&
-        std::ranges::binary_search(page.summaries, branch(key, Level::kCar).first, std::less{},
-                                   &Summary::key))
-      std::ranges::move(list({{key, key}, Level::kEntry, 1}).rows, std::back_inserter(others));
+  const KeyRange cars{page.summaries.front().key, branch(page.summaries.back().key, Level::kCar).last};
+  page.rows = changed_within(listing.live_for, cars);
+  std::vector<RowKey> others;
+  std::ranges::copy_if(listing.also, std::back_inserter(others), [&](const RowKey& key) {
+    return cars.holds(key) && !std::ranges::binary_search(page.rows, key, std::less{}, &Row::key);
+  });
+  for (Row& row : find(others)) {
+    if (std::ranges::binary_search(others, row.key, std::less{})) page.rows.push_back(std::move(row));
   }
-  std::ranges::move(others, std::back_inserter(page.rows));
   normalize(page.rows);
 }
 

@@ -10,14 +10,13 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
+#include <set>
 
 #include "base/time.h"
 #include "ledger/rows/store.h"
 
 namespace sidelink::ledger {
 
-// A home that was away for less than this lacks only rows that are live at the others.
-inline constexpr Duration kLiveFor = 20s;
 // An entry that has rested for this long is unlikely to change while a query reads it.
 inline constexpr Duration kChangingFor = 4s;
 
@@ -26,40 +25,57 @@ class LiveRows {
  public:
   void set_time(Instant now);  // it also forgets some rows that are folded and no longer live
   void add(std::span<const Row> rows, bool folded = false);  // those that are entries
+
+  // An entry's short name in a store's log, and whether it is new. Naming an entry does not add it.
+  std::pair<uint32_t, bool> name(const RowKey& key);
+  void prefetch(const RowKey& key) const { shards_[key.shard()].rows.prefetch(key); }
+  void forget_names(Shard shard);
+
+  // `Find` reads the store's tables, and may give more than those keys. What they have of an entry is read
+  // once, and remembered. So they must not change in any other way without one of the notes below.
+  using Find = std::function<std::vector<Row>(std::span<const RowKey>)>;
+  struct Growth {
+    std::vector<Row> rows;      // that the tables lack, or have with less
+    std::vector<Summary> cars;  // the change that those make to each car's digest
+  };
+  Growth growth(const KeyRange& range, const Find& find, bool with_rows);  // within one shard
   void note_folded(Shard shard);
+  void note_changed_in_tables(std::span<const Row> rows);
+  void doubt_tables();
 
   std::vector<Row> unfolded(const KeyRange& range) const;
+  std::set<RowKey> unfolded_days(const KeyRange& range) const;  // the first key of each that meets the range
   size_t count_unfolded(Shard shard) const;
   std::vector<Row> changed_within(Duration span, const KeyRange& range) const;
-  // Gives a page of cars their live rows. `list` reads the store's tables.
-  void add_to(Page& page, const Listing& listing, const std::function<Page(const Listing&)>& list) const;
+  // Gives a page of cars their live rows.
+  void add_to(Page& page, const Listing& listing, const Find& find) const;
 
  private:
   struct Extra {
-    Video video;
+    RowVideo video;
     Bytes payload;
   };
   // It takes a fraction of a row's room.
   struct Totals {
     uint64_t up = 0;
     uint64_t down = 0;
-    Instant changed;
+    Instant changed = kLongAgo;
     std::unique_ptr<Extra> extra;
+    uint64_t stored = 0;  // the digest of what the tables have, if that is known
+    uint32_t name = 0;    // none
     bool folded = true;
-  };
-  struct Hash {
-    size_t operator()(const RowKey& key) const {
-      return mix(mix(key.word_at(0) ^ key.word_at(17)) ^ key.word_at(9));
-    }
+    bool is_known = false;
   };
   struct OfShard {
     mutable std::mutex mutex;
-    absl::flat_hash_map<RowKey, Totals, Hash> rows;
+    absl::flat_hash_map<RowKey, Totals, RowKeyHash> rows;
     size_t unfolded = 0;
+    uint32_t names = 0;
   };
 
   static Row row_of(const RowKey& key, const Totals& totals);
   static bool raise(Totals& totals, const Row& row);
+  void each(const KeyRange& range, const auto& visit) const;
   std::vector<Row> select(const KeyRange& range, const auto& wanted) const;
 
   std::array<OfShard, kShards> shards_;
