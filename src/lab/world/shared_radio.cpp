@@ -158,6 +158,8 @@ void SharedRadio::advance(RunTime now) {
     } else if (const std::optional<Medium::Outcome> outcome = channel_->step()) {
       std::deque<Queued>& queue = queued_[outcome->from][outcome->category];
       const Queued& queued = queue.front();
+      if (!outcome->dropped) census_.note_heard(outcome->from);
+      for (const uint32_t car : outcome->heard_by) census_.note_heard(car);
       queued.datagram.empty() ? count_beacon(*outcome, queued.sent) : deliver(*outcome, queued);
       queue.pop_front();
     }

@@ -231,6 +231,15 @@ def is_dimmed(picture: bytes) -> bool:
     return abs(level - (_DARK + _LIGHT) / 4 - 8) < 15
 
 
+def dimmed(picture: bytes) -> bytes:
+    """Exactly as a car dims it, unless it has."""
+    if is_dimmed(picture):
+        return picture
+    luma = bytes(min(level // 2 + 8, 119) for level in range(256))
+    chroma = bytes(level // 4 + level // 8 + 80 for level in range(256))
+    return picture[:WIDTH * HEIGHT].translate(luma) + picture[WIDTH * HEIGHT:].translate(chroma)
+
+
 def undimmed(picture: bytes) -> bytes:
     """With its brightness doubled again if it was halved, so that it is judged as any other."""
     if not is_dimmed(picture):
