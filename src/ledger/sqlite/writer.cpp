@@ -1,5 +1,7 @@
 #include "ledger/sqlite/writer.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "ledger/sqlite/schema.h"
@@ -7,17 +9,7 @@
 namespace sidelink::ledger {
 namespace {
 
-constexpr Duration kFoldAge = 20s;
 constexpr size_t kFoldRowsUsual = 1000;  // in one batch, so that no acknowledgement waits long behind folding
-
-constexpr size_t kBulkRowsMin = 32;  // a smaller copy is what two homes find when they compare live entries
-
-// A busy store goes round its shards in about two minutes, however few it has, and one with few entries much
-// sooner.
-constexpr size_t kSettleRows = 500;
-constexpr Duration kSettleRestPerShard = 500ms;
-constexpr Duration kSettleRestPerRow = 10ms;
-constexpr Duration kSettleRestMin = 20ms;
 
 constexpr int kCheckpointPages = 4000;
 constexpr int kLogPagesMax = 4 * kCheckpointPages;
@@ -38,11 +30,8 @@ Instant time_now() {
 struct Batch {
   explicit Batch(std::span<const StoreJob> jobs);
 
-  ShardSet folds;  // that its listings need
-  Bytes log;
-  RowKey logged_last;
+  ShardSet listed;
   size_t rows_logged = 0;
-  std::vector<Row> recent;
   std::vector<Row> merged;
   const Membership* membership = nullptr;
   bool copies = false;
@@ -50,30 +39,24 @@ struct Batch {
 };
 
 Batch::Batch(std::span<const StoreJob> jobs) {
-  ByteWriter out(log);
   for (const StoreJob& job : jobs) {
     for (const Row& row : job.rows) {
-      if (row.key.section() != Section::kEntries) {
-        merged.push_back(row);
-      } else if (job.kind == StoreJob::Kind::kSave) {
-        put_row(out, row, std::exchange(logged_last, row.key));
-        ++rows_logged;
-      } else {
-        (job.rows.size() < kBulkRowsMin ? recent : merged).push_back(row);
-      }
+      const bool is_logged = job.kind == StoreJob::Kind::kSave && row.key.section() == Section::kEntries;
+      is_logged ? void(++rows_logged) : merged.push_back(row);
     }
     copies |= job.kind == StoreJob::Kind::kCopy;
     changes_outbox |= !job.outbox.empty();
     if (job.kind == StoreJob::Kind::kRemember) membership = &job.membership;
     if (job.kind == StoreJob::Kind::kList && job.listing.level <= Level::kCar)
-      folds.set(job.listing.range.first.shard());
+      listed.set(job.listing.range.first.shard());
   }
 }
 
 }  // namespace
 
-Writer::Writer(const std::filesystem::path& path, const std::string& vfs, const FleetMark& fleet)
-    : file_(path, Database::Access::kWrite, vfs, fleet), commits_(file_.commits()) {
+Writer::Writer(const std::filesystem::path& path, const std::string& vfs, const FleetMark& fleet,
+               Duration fold_age)
+    : file_(path, Database::Access::kWrite, vfs, fleet), fold_age_(fold_age), commits_(file_.commits()) {
   live_.set_time(time_now());
   file_.read_log([&](uint64_t id, std::span<const Row> rows) {
     note_logged(id, rows);
@@ -121,8 +104,9 @@ uint64_t Writer::first_logged_outside(const ShardSet& shards) const {
   return first;
 }
 
-ShardSet Writer::with_due_folds(ShardSet folds, size_t rows_max) const {
-  const Clock::time_point old = Clock::now() - kFoldAge;
+ShardSet Writer::due_folds(size_t rows_max) const {
+  ShardSet folds;
+  const Clock::time_point old = Clock::now() - fold_age_;
   std::vector<std::pair<uint64_t, Shard>> due;
   for (size_t shard = 0; shard < kShards; ++shard) {
     const std::optional<Unfolded>& unfolded = unfolded_[shard];
@@ -145,92 +129,110 @@ std::vector<StoreOutcome> Writer::perform(std::span<const StoreJob> jobs) {
     StoreOutcome& outcome = outcomes.emplace_back(StoreOutcome{true});
     if (job.kind == StoreJob::Kind::kRecall)
       outcome.page.rows = file_.outbox(job.listing.range, job.listing.limit);
-    if (job.kind != StoreJob::Kind::kList) continue;
-    outcome.page = file_.list(job.listing);
-    live_.add_to(outcome.page, job.listing, std::bind_front(&LedgerFile::list, &file_));
-    sweeper_.describe(job.listing.range.first.shard(), outcome.page);
+    if (job.kind == StoreJob::Kind::kList) outcome.page = list(job.listing);
   }
   return outcomes;
+}
+
+Page Writer::list(const Listing& listing) {
+  const KeyRange& range = listing.range;
+  LiveRows::Growth unfolded;
+  if (listing.level <= Level::kCar) {
+    const KeyRange whole{branch(range.first, listing.level).first, branch(range.last, listing.level).last};
+    unfolded = live_.growth(whole, find_, false);
+  } else {
+    unfolded.rows = live_.unfolded(range);
+  }
+  Page page = file_.list(listing, unfolded);
+  live_.add_to(page, listing, find_);
+  sweeper_.describe(range.first.shard(), page);
+  return page;
+}
+
+// The sweeper sees only the tables, and must have its turn before another home takes a repeat for a late
+// entry.
+bool Writer::has_late_unfolded(Shard shard) const {
+  Page page;
+  sweeper_.describe(shard, page);
+  return page.closed && page.closed->closed_count() > 0 &&
+         std::ranges::any_of(live_.unfolded_days(shard_range(shard)), [&](const RowKey& key) {
+           return !is_plausible(key.day()) || page.closed->closed(key.day());
+         });
 }
 
 void Writer::write(std::span<const StoreJob> jobs) {
   Batch batch(jobs);
   if (batch.copies) sweep_due_ = Clock::now() + kSweepAfterCopy;
-  const ShardSet folds = with_due_folds(batch.folds, std::max(kFoldRowsUsual, batch.rows_logged));
-  for (size_t shard = 0; shard < kShards; ++shard) {
-    if (folds[shard] && unfolded_[shard])
-      std::ranges::move(live_.unfolded(shard_range(shard)), std::back_inserter(batch.recent));
+  ShardSet folds = due_folds(std::max(kFoldRowsUsual, batch.rows_logged));
+  for (size_t shard = 0; shard < kShards && (folds | batch.listed).any(); ++shard) {
+    if (batch.listed[shard] && has_late_unfolded(shard)) folds.set(shard);
+    if (folds[shard]) live_.forget_names(shard);
   }
   // The first batch always commits, so that no job succeeds on a disk that cannot be written.
-  if (synced_ && !batch.changes_outbox && batch.log.empty() && batch.recent.empty() && batch.merged.empty() &&
+  if (synced_ && !batch.changes_outbox && batch.rows_logged == 0 && folds.none() && batch.merged.empty() &&
       batch.membership == nullptr)
     return;
-  const auto is_folded = [&](const Row& row) {
-    return folds[row.key.shard()] && row.key.section() == Section::kEntries;
-  };
-  for (const StoreJob& job : jobs) {
-    if (job.kind == StoreJob::Kind::kSave && folds.any())
-      std::ranges::copy_if(job.rows, std::back_inserter(batch.recent), is_folded);
-  }
-  normalize(batch.recent);
   normalize(batch.merged);
+  absl::Cleanup unless_committed = [&] {
+    for (size_t shard = 0; shard < kShards; ++shard) live_.forget_names(shard);
+    live_.doubt_tables();
+  };
+  const Bytes log = batch_for_log(jobs, live_);
 
   Transaction transaction(file_.database());
   file_.expect_commits(commits_);
   file_.set_commits(commits_ + 1);
-  if (!batch.log.empty()) file_.append_log(log_next_, batch.log);
+  if (!log.empty()) file_.append_log(log_next_, log);
   if (batch.membership != nullptr) file_.set_membership(*batch.membership);
   for (const StoreJob& job : jobs) file_.change_outbox(job);
-  file_.merge_recent(batch.recent);
+  std::vector<RowKey> folded_cars;
+  for (size_t shard = 0; shard < kShards && folds.any(); ++shard) {
+    if (!folds[shard]) continue;
+    const LiveRows::Growth growth = live_.growth(shard_range(shard), find_, true);
+    file_.entries().fold(growth);
+    std::ranges::transform(growth.cars, std::back_inserter(folded_cars), &Summary::key);
+  }
   file_.merge(batch.merged);
   if (folds.any()) file_.drop_log_before(first_logged_outside(folds));
   transaction.commit();
+  std::move(unless_committed).Cancel();
 
   synced_ = true;
   ++commits_;
-  for (const Row& row : batch.recent) sweeper_.note_written(row.key);
+  for (size_t shard = 0; shard < kShards; ++shard) {
+    if (folds[shard] && std::exchange(unfolded_[shard], std::nullopt)) live_.note_folded(shard);
+  }
+  live_.note_changed_in_tables(batch.merged);
+  for (const RowKey& car : folded_cars) sweeper_.note_written(car);
   for (const Row& row : batch.merged) sweeper_.note_written(row.key);
   for (const StoreJob& job : jobs) {
     if (job.kind == StoreJob::Kind::kSave) note_logged(log_next_, job.rows);
   }
   ++log_next_;
-  for (size_t shard = 0; shard < kShards; ++shard) {
-    if (folds[shard] && std::exchange(unfolded_[shard], std::nullopt)) live_.note_folded(shard);
-  }
 }
 
 // It rests for as long as it has worked.
 void Writer::sweep() {
   const Clock::time_point began = Clock::now();
   Transaction transaction(file_.database());
-  while (sweeper_.has_work() && Clock::now() < began + kSweepTime) file_.erase(sweeper_.step());
+  while (sweeper_.has_work() && Clock::now() < began + kSweepTime) {
+    const std::vector<Row> rows = sweeper_.step();
+    live_.note_changed_in_tables(rows);
+    file_.erase(rows);
+  }
   transaction.commit();
   const Clock::time_point ended = Clock::now();
   sweep_due_ = ended + (ended - began);
 }
 
-void Writer::settle() {
-  settle_due_ = Clock::now() + kSettleRestPerShard;
-  Duration rest{};
-  RowKey next = settle_next_;
+// Likewise.
+void Writer::merge_runs() {
+  const Clock::time_point began = Clock::now();
   Transaction transaction(file_.database());
-  for (size_t shards = 0; shards < kShards && rest == Duration{}; ++shards) {
-    const std::vector<RowKey> moved = file_.settle({next, branch(next, Level::kSection).last}, kSettleRows);
-    settled_ += moved.size();
-    if (moved.size() == kSettleRows) {
-      next = moved.back();
-      rest = kSettleRestMin;
-    } else {
-      next = shard_range(static_cast<Shard>(next.shard() + 1)).first;
-      shards_passed_ = std::min<int>(shards_passed_ + 1, kShards);
-      rest = std::min<Duration>(kSettleRestPerShard * shards_passed_,
-                                std::exchange(settled_, 0) * kSettleRestPerRow);
-      if (rest != Duration{}) shards_passed_ = 0;
-    }
-  }
+  file_.merge_some_runs();
   transaction.commit();
-  settle_next_ = next;
-  if (rest != Duration{}) settle_due_ = Clock::now() + rest;
+  const Clock::time_point ended = Clock::now();
+  merge_due_ = ended + (ended - began);
 }
 
 bool Writer::log_too_long() const { return wal_pages_ > kLogPagesMax; }
@@ -253,8 +255,8 @@ void Writer::tidy() {
   if (wal_pages_ >= wal_pages_checkpointed_ + kCheckpointPages) {
     wal_pages_checkpointed_ = wal_pages_;
     file_.database().execute("PRAGMA wal_checkpoint(PASSIVE)");
-  } else if (Clock::now() >= settle_due_) {
-    settle();
+  } else if (file_.entries().runs().may_merge() && Clock::now() >= merge_due_) {
+    merge_runs();
   } else if (sweeper_.has_work() && Clock::now() >= sweep_due_) {
     sweep();
   } else if (Clock::now() >= scrub_due_) {

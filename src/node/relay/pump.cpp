@@ -46,7 +46,7 @@ Instant Pump::follow_port() {
 void Pump::feed(const Arrival& arrival) {
   const Instant arrived = clock_.from_system(arrival.at);
   now_ = std::max(now_, arrived);
-  relay_.on_datagram(arrival.from, arrival.bytes, arrived, now_);
+  relay_.on_datagram(arrival.from, arrival.bytes, arrived, now_, arrival.doubt);
 }
 
 Pump::Read Pump::read(Port& from) {
@@ -92,7 +92,7 @@ Duration Pump::finish_turn(Instant began, Duration lag, Duration late) {
 void Pump::transmit() {
   std::vector<relay::Send>& sends = relay_.output().sends;
   if (sends.empty()) return;
-  gather_by_address(sends);
+  if (merges_runs_) gather_by_address(sends);
   for (const relay::Send& send : sends)
     tickets_.send(send.to, send.bytes, clock_.deadline_to_system(send.send_by), send.charge);
   tickets_.hand_over(settler());
