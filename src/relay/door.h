@@ -35,6 +35,8 @@ struct DoorRule {
     bool operator==(const Bar&) const = default;
   };
 
+  static constexpr size_t kBarsMax = 32;
+
   // A stream's place is its key times `factor`, less `start`, modulo 2^32.
   uint32_t factor = 1;
   uint32_t start = 0;
@@ -108,7 +110,9 @@ class Door {
   double start_ = 0;
   int strikes_ = 0;  // periods in which the queue has not shortened
   int steps_ = 0;    // by which it has narrowed since that last did
-  Duration lag_before_{};
+  // The wait in a full queue goes up and down. So it shortens only by falling below all since its peak.
+  Duration lag_peak_{};
+  Duration lag_low_{};
   Instant ticked_at_ = kLongAgo;
 
   // Of the present period.

@@ -19,6 +19,8 @@ inline constexpr Rule kShownTwice{"frames", "shown_twice"};
 inline constexpr Rule kOutOfOrder{"frames", "out_of_order"};
 inline constexpr Rule kUndecodable{"frames", "undecodable"};
 inline constexpr Rule kNotBlanked{"frames", "not_blanked"};
+inline constexpr Rule kWrongCorner{"frames", "wrong_corner"};
+inline constexpr Rule kCornerMislabelled{"frames", "corner_mislabelled"};
 
 inline constexpr Rule kSentTwice{"once", "sent_twice"};
 inline constexpr Rule kGrantedTwice{"once", "granted_twice"};
@@ -56,6 +58,7 @@ inline constexpr Rule kYieldedEarly{"failover", "yielded_early"};
 inline constexpr Rule kStarved{"failover", "starved"};
 inline constexpr Rule kStartedWhenFull{"failover", "started_on_full_channel"};
 inline constexpr Rule kStayedWhenOverfull{"failover", "stayed_on_overfull_channel"};
+inline constexpr Rule kSqueezedWithRoom{"failover", "one_packet_though_channel_had_room"};
 inline constexpr Rule kSkippedWithRoom{"failover", "skipped_though_channel_had_room"};
 inline constexpr Rule kSkippedTooMany{"failover", "under_15_frames_a_second"};
 inline constexpr Rule kOverStationLimit{"failover", "over_station_limit"};
@@ -75,6 +78,7 @@ inline constexpr Rule kCapWins{"failover", "cap_wins"};
 inline constexpr Rule kClockInDoubt{"failover", "clock_in_doubt"};
 
 void check_frames(const Convoy& convoy, Findings& findings);
+void check_corners(const Convoy& convoy, Findings& findings);
 void check_resends(const Convoy& convoy, Findings& findings);
 void check_once(const Convoy& convoy, Findings& findings);
 void check_late_sent(const Convoy& convoy, const SiteFaults& faults, Findings& findings);
