@@ -4,7 +4,7 @@
 entries themselves and a digest of the rest. Commands ask all homes at once, and a copy comes in replies of many datagrams. Taking the larger
 total at a majority stays as it was, and so does the stored format.
 
-**Status.** It stands. [What is left](#what-is-left) is at the end.
+**Status.** It stands, and the tables below the live entries are now [sorted runs](sorted-runs.md). [What is left](#what-is-left) is at the end.
 
 ## The problem
 

@@ -50,6 +50,23 @@ TEST_F(ListWithoutCars, HasEveryOtherLineAndEveryRecord) {
   EXPECT_LT(found.members().size(), 10);
 }
 
+using LongList = ListWithoutCars;
+
+TEST_F(LongList, IsReadInPartsAsItWouldBeWholeAndADamagedLineIsNamed) {
+  constexpr uint32_t kManyCars = 90'000;  // more than all threads take at once
+  for (Credential car = list_.find(Role::kCar, 1)->credential; car.id <= kManyCars; ++car.id) list_.add(car);
+  list_.set_records({{1, 2}, {3, 4}});
+  std::string text = to_csv(list_);
+  ASSERT_TRUE(write_file_atomically(folder_ / "list", text.substr(0, text.size() - 1)));
+  EXPECT_TRUE(to_csv(load_credential_list(folder_ / "list").value()) == text);
+
+  text.erase(text.find("car,80000,") + 40, 1);
+  ASSERT_TRUE(write_file_atomically(folder_ / "list", text));
+  const auto line = 1 + std::ranges::count(text.substr(0, text.find("car,80000,")), '\n');
+  EXPECT_THAT(load_credential_list(folder_ / "list").error().message,
+              testing::HasSubstr(fmt::format("list:{}:", line)));
+}
+
 TEST_F(ListWithoutCars, ReadsFilesThatWereJoinedOrSavedOtherwise) {
   const std::string text = to_csv(list_);
   std::string semicolons = text;
