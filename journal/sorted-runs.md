@@ -74,6 +74,6 @@ The receipt's 3.6 s are five of the load's rounds, since a busy relay saves a ca
 ## What is left
 
 - **One thread still accepts and one still stores.** At the figures above, the first is full at about 65,000 cars for each relay, and the second at about 100,000. Shards share incarnations, the roster and one file, so lanes would be a design of their own.
-- **One car's bill takes 13 round trips.** Six are for the stamps, and three for the ballots. Deciding at a day's close whether it is sure would remove most of those.
+- **One car's bill takes 13 round trips.** Six are for the stamps, and two for the ballots. Deciding at a day's close whether it is sure would remove most of those.
 - A question should say since when its asker has waited, so that homes which answer late name the same legs as live.
 - A reader's key still writes back through vouchers, and was not measured under load.

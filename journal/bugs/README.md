@@ -849,6 +849,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [The ledger's model found a false doubt amid overlapping moves](search-false-doubt-amid-moves.md)
 - [A lost answer hides a later one from the bill](search-lost-answer-hides-a-later-one.md)
 - [What the last fault search of 0.7.0 found](search-of-0.7.0.md)
+- [Seed 309, and four small answers that were wrong or late](search-309-and-four-small-answers.md)
 - [After a rollback, a machine that reads only single cars' bills doubts every closed day](wren-10-one-cars-machine-after-a-rollback.md)
 - [A closer's slow clock let a short day escape the operator's word](wren-11-slow-closer-escaped-the-word.md)
 - [A fleet that was made anew inherited the old one's expiry dates](wren-7-and-8-a-fleet-that-is-made-anew.md)
