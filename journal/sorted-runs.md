@@ -70,6 +70,16 @@ The receipt's 3.6 s are five of the load's rounds, since a busy relay saves a ca
   That is in the 6.0 s above. The span is now 4 s, and a car with many rows that only we list no longer falls back either.
 - **A damaged block would have lost its neighbours.** `restore` now reads such a block anyway, and keeps each car whose digest comes out right.
 - **On full cores a bill falls off a cliff.** Homes then answer over 4 s apart, so most cars' days differ, and are read whole. One such bill took 106 s for 26,672 cars, and exited 1, while syncs took 5 s.
+  A bill now asks once more before it reads many days whole. That has a test in virtual time, and was not run on such a machine again.
+
+## A carrier returns, and a long list
+
+`continent.py --sites 9 --sites-per-metro 3 --idle-sites 6 --seconds 20 --held 75` brings a metro's 40,008 cars back within a minute. Each has 75 counts of the last three days, and the first of those days is closed already.
+On 053df55d, every car had its first repair within 0.02 s, all three million counts were handed in, and every car was billed its own count. But **closing the second day took over 60 s,** which was the run's patience.
+Receipts took 14 s at p99 meanwhile, and the bill with a million late entries took 28 s. Even an empty day takes 22 s to close on far relays, in four waves of 64 shards.
+
+A relay now reads `credentials.csv` in parts, on several threads. With four million cars its peak fell from 1.5 to 1.0 GB. It still took 4.1 s and 4.7 CPU-s on four busy cores, of which 2 s are on one thread, so **its start still depends on that number.**
+It should serve first and read the cars' lines afterwards, but the list that it holds is also compared with what is delivered, and counted for limits.
 
 ## What is left
 

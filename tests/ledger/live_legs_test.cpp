@@ -86,9 +86,10 @@ TEST(LiveLegs, WhateverHomesCallLiveTheBillIsThatOfAllTheirRowsAndEachThenHoldsT
   EXPECT_LT(read_whole, 6 * kSeeds);
 }
 
-TEST(LiveLegs, ABillOfCarsThatAllStreamReadsNoCarsDayWhole) {
+// The cars drive for that many seconds before each of the first questions. It gives the number of questions.
+size_t read_bill_of_cars_that_all_stream(const std::vector<int>& seconds_before) {
   ModelCity city(5, 1);
-  ASSERT_TRUE(comes_up(city));
+  EXPECT_TRUE(comes_up(city));
   const std::vector<CarId> cars = cars_of_shard_0(60);
   uint64_t step = 0;
   uint64_t acknowledged = 0;
@@ -111,13 +112,23 @@ TEST(LiveLegs, ABillOfCarsThatAllStreamReadsNoCarsDayWhole) {
   const Layout layout(first_sites(5));
   const AskSite ask = [&](SiteId home, const Question& question) {
     EXPECT_NE(question.want, Question::Want::kRows);
-    if (++questions <= 12) drive();
+    for (int left = questions < seconds_before.size() ? seconds_before[questions] : 0; left > 0; --left)
+      drive();
+    ++questions;
     return city.ask()(home, question);
   };
   const auto lines = read_shard(layout, {layout.fingerprint(), 0, {}, {false, false, false, false}}, ask);
   EXPECT_GE(lines.value().at(0).billed.up, before);
   EXPECT_LE(lines.value().at(0).billed.up, acknowledged);
-  EXPECT_EQ(questions, 6);  // a read and a write, at three homes
+  return questions;
+}
+
+TEST(LiveLegs, ABillOfCarsThatAllStreamReadsNoCarsDayWhole) {
+  EXPECT_EQ(read_bill_of_cars_that_all_stream(std::vector(12, 1)), 6);  // a read and a write, at three homes
+}
+
+TEST(LiveLegs, NorIfAHomeAnswersLongAfterTheOthers) {
+  EXPECT_EQ(read_bill_of_cars_that_all_stream({1, 1, 12, 1, 1, 1}), 9);
 }
 
 TEST(LiveLegs, AFileGivesTheSameDigestsWithoutReadingItsRowsWhereverThoseLie) {

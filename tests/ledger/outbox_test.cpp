@@ -83,7 +83,7 @@ TEST_F(OutboxTest, ADiskThatHangsIsGivenABoundedNumberOfRowsAndTheNewestTotalsAf
 
 using KnownBugOfSlowDisks = OutboxTest;
 
-// Each entry that is under way takes about 1 kB, in the outbox, the acceptor and the stores' queues.
+// Each entry that is under way takes room in the outbox, the acceptor and the stores' queues.
 TEST_F(KnownBugOfSlowDisks, SeveralTotalsOfEachCarAreUnderWayAtOnce) {
   constexpr uint32_t kCars = 2000;
   for (Relay& relay : relays) relay.store->set_sync_extra(1s);

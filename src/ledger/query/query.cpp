@@ -22,6 +22,8 @@ namespace {
 constexpr uint64_t kBatchWeight = 2048;
 constexpr size_t kCarDaysAtFirst = 4;
 
+constexpr size_t kDifferingMany = 20;  // which would take over two batches
+
 constexpr int kHopsMax = 4;
 constexpr size_t kOthersHeard = 3;
 constexpr size_t kOthersTriedMin = 16;
@@ -194,6 +196,12 @@ Result<> read_car_days(const Layout& layout, const Question& question, const Ask
   Result<std::vector<Answer>> answers = ask_majority(layout, question, ask);
   if (!answers) return fail(answers.error());
   JoinedAnswers joined = join_answers(*answers);
+  // Homes that answered seconds apart differ in every car that is in a stream. Asking again costs far less.
+  if (question.live_apart && joined.differing.size() > kDifferingMany + joined.agreed.size() / 8) {
+    answers = ask_majority(layout, question, ask);
+    if (!answers) return fail(answers.error());
+    joined = join_answers(*answers);
+  }
   for (const Answer::CarDay* car_day : joined.agreed) agreed(*car_day);
   for (const Row& row : std::exchange(joined.live, {})) merged(row);
   answers->clear();

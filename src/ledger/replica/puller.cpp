@@ -9,8 +9,8 @@ namespace sidelink::ledger {
 namespace {
 
 // These bound the work that waits for the disk.
-constexpr size_t kPiecesAwaitedMax = 2048;
-constexpr size_t kRowsUnstoredMax = 16'384;
+constexpr size_t kPiecesAwaitedMax = 4096;
+constexpr size_t kRowsUnstoredMax = 49'152;
 constexpr size_t kJobWeight = 16;  // in rows
 constexpr size_t kSendsPerTickMax = 32;
 
