@@ -1,9 +1,10 @@
 // Promise 5, second half: after a relay fails, each affected stream has a repair path again within 2 s, and
 // frames are really being rescued over it.
-#include <fmt/core.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 
+#include "lab/check/figures.h"
 #include "lab/check/repair_path.h"
 #include "lab/check/thin_rule.h"
 
@@ -23,6 +24,24 @@ constexpr uint64_t kChancesOfAll = 50;
 constexpr Duration kPathSeenEvery = 2 * kFailoverWithin;
 
 constexpr double kCapUsedMax = 0.85;  // with less of it spent, there is always room for a rescue
+
+// Easy chances that one viewer missed. A breach names their causes, which is where tracing it begins.
+class MissedChances {
+ public:
+  void add(const Frame& frame) { frames_.push_back(&frame); }
+  uint64_t count() const { return frames_.size(); }
+
+  std::string causes(const Convoy& convoy, const Viewing& viewing) const {
+    std::map<std::string_view, int> counts;
+    for (const Frame* frame : frames_) ++counts[cause_of_miss(convoy, viewing, *frame)];
+    std::vector<std::string> words;
+    for (const auto& [cause, count] : counts) words.push_back(fmt::format("{} {}", count, cause));
+    return fmt::to_string(fmt::join(words, ", "));
+  }
+
+ private:
+  std::vector<const Frame*> frames_;
+};
 
 // Whether the car is served by that site, or last sent to its relay, or last heard from it.
 bool depends_on(const Convoy& convoy, const Stream& stream, CarId car, SiteId relay, Instant at) {
@@ -125,14 +144,16 @@ Interval check_fault(const Convoy& convoy, const RepairPath& path, const SiteFau
   return {restored, std::max(fault.until, restored + kRescuesWatchedFor)};
 }
 
-RescueCount count_rescues(const RepairPath& path, std::span<const Interval> spans, RescueCount& total) {
+RescueCount count_rescues(const RepairPath& path, std::span<const Interval> spans, RescueCount& total,
+                          MissedChances& missed) {
   RescueCount count;
   for (const Frame& frame : path.viewing().frames) {
     if (std::ranges::none_of(spans, [&](const Interval& span) { return span.covers(frame.capture()); }))
       continue;
     if (path.rescued(frame)) ++count.rescued;
-    if (path.easy_chance(frame)) ++count.repairable;
+    if (path.easy_chance(frame)) missed.add(frame);
   }
+  count.repairable = missed.count();
   total.rescued += count.rescued;
   total.repairable += count.repairable;
   return count;
@@ -144,11 +165,13 @@ void check_after_faults(const Convoy& convoy, const RepairPath& path, const Stri
                         Findings& findings) {
   std::vector<Interval> spans;
   const auto demand_rescues = [&](std::span<const Interval> during, const std::string& faults) {
-    const RescueCount count = count_rescues(path, during, findings.failover.rescues[faults]);
+    MissedChances missed;
+    const RescueCount count = count_rescues(path, during, findings.failover.rescues[faults], missed);
     if (count.repairable < kChancesOfOne || count.rescued > 0) return;
     findings.violate(kNoRescues, during.back().from,
-                     fmt::format("after {}, {} had no frame rescued, though {} were easy to repair", faults,
-                                 convoy.name_of(path.viewing().receiver), count.repairable));
+                     fmt::format("after {}, {} had no frame rescued, though {} were easy to repair ({})", faults,
+                                 convoy.name_of(path.viewing().receiver), count.repairable,
+                                 missed.causes(convoy, path.viewing())));
   };
   for (const auto& [fault, moments] : strikes) {
     spans.push_back(check_fault(convoy, path, *fault, moments, findings));
@@ -188,14 +211,15 @@ void check_rescues_go_on(const Convoy& convoy, const RepairPath& path, Findings&
   const Viewing& viewing = path.viewing();
   Instant first_chance = kNever;
   Instant last_chance = kNever;
-  uint64_t chances = 0;
+  MissedChances chances;
+  MissedChances from_start;
   RescueCount ever;
   for (const Frame& frame : viewing.frames) {
     const Instant at = frame.capture();
     if (path.rescued(frame)) {
       ++ever.rescued;
       first_chance = kNever;
-      chances = 0;
+      chances = {};
     }
     if (at < viewing.first_shown || path.rescued(frame) || !path.easy_chance(frame) ||
         convoy.halt_of(viewing.receiver, at, frame.deadline()) != nullptr)
@@ -204,21 +228,25 @@ void check_rescues_go_on(const Convoy& convoy, const RepairPath& path, Findings&
     last_chance = at;
     if (!has_room(convoy, viewing, frame)) continue;
     const Instant lately = at - kFailoverWithin;
-    if (lately >= viewing.first_shown && !path.has_break({lately, at})) ++ever.repairable;
-    if (lately < first_chance || ++chances != kChancesOfOne) continue;
+    if (lately >= viewing.first_shown && !path.has_break({lately, at})) from_start.add(frame);
+    if (lately < first_chance) continue;
+    chances.add(frame);
+    if (chances.count() != kChancesOfOne) continue;
     findings.violate(kRescuesStopped, first_chance,
                      fmt::format("{} had no frame rescued until {:.3f} s or later, though {} were easy to "
-                                 "repair and the cap had room",
-                                 convoy.name_of(viewing.receiver), seconds_at(at), chances));
+                                 "repair and the cap had room ({})",
+                                 convoy.name_of(viewing.receiver), seconds_at(at), chances.count(),
+                                 chances.causes(convoy, viewing)));
   }
+  ever.repairable = from_start.count();
   RescueCount& all = findings.failover.rescues["the start"];
   all.rescued += ever.rescued;
   all.repairable += ever.repairable;
-  if (ever.rescued == 0 && ever.repairable >= kChancesOfOne && chances < kChancesOfOne)
+  if (ever.rescued == 0 && ever.repairable >= kChancesOfOne && chances.count() < kChancesOfOne)
     findings.violate(
         kRescuesStopped, viewing.first_shown,
-        fmt::format("{} never had a frame rescued, though {} were easy to repair and the cap had room",
-                    convoy.name_of(viewing.receiver), ever.repairable));
+        fmt::format("{} never had a frame rescued, though {} were easy to repair and the cap had room ({})",
+                    convoy.name_of(viewing.receiver), ever.repairable, from_start.causes(convoy, viewing)));
 }
 
 // A viewer can lose its path after a relay's fault is over, or with none, and have too few losses to show it.
