@@ -55,26 +55,31 @@ TEST(Hunger, GrowsWithCheapMissesOutsideHeavyBurstsAndEndsWithARescue) {
   EXPECT_EQ(hunger.for_repair(1, 1, now + 1min), 0);
 }
 
-TEST(Hunger, AReceiverWhosePathBrokeOrMovedIsOverdueAtItsFirstMiss) {
-  const Instant now{1h};
-  for (const std::optional<SiteId> next : {std::optional(SiteId{2}), std::optional<SiteId>()}) {
-    car::Hunger hunger;
-    hunger.note_route({});
-    hunger.note_route(SiteId{1});
-    hunger.note_miss(1, 1, 0);
-    EXPECT_EQ(hunger.for_repair(1, 1, now), 0);
-    hunger.note_route(next);
-    hunger.note_route(SiteId{1});
-    EXPECT_GT(hunger.for_repair(1, 1, now), 0.5);
-    EXPECT_EQ(hunger.for_repair(1, 0.3, now), 0);
-    EXPECT_EQ(hunger.for_repair(3, 1, now), 0);
-    hunger.note_granted(now);
-    EXPECT_EQ(hunger.for_repair(1, 1, now + 100ms), 0);
-    EXPECT_GT(hunger.for_repair(1, 1, now + 1s), 0.5);
-    hunger.note_rescue(now);
-    hunger.note_miss(1, 1, 0);
-    EXPECT_EQ(hunger.for_repair(1, 1, now + 1min), 0);
-  }
+TEST(Hunger, TheTimeSinceTheLastRepairCountsAsMisses) {
+  car::Hunger hunger;
+  const Instant now{10s};
+  EXPECT_EQ(hunger.for_repair(1, 1, now), 0) << "it has missed nothing";
+  hunger.note_miss(1, 1, 0);
+  EXPECT_GT(hunger.for_repair(1, 0.8, now), 0.5);
+  EXPECT_EQ(hunger.for_repair(1, 0.4, now), 0) << "it is likelier to be late than not";
+  hunger.note_granted(now);
+  EXPECT_EQ(hunger.for_repair(1, 1, now + 400ms), 0) << "that repair may yet be its rescue";
+  EXPECT_GT(hunger.for_repair(1, 1, now + 1s), 0);
+  hunger.note_rescue(now + 1s);
+  hunger.note_miss(1, 1, 0);
+  EXPECT_EQ(hunger.for_repair(1, 1, now + 2s), 0);
+}
+
+TEST(Hunger, OthersLeaveMoneyForTheRescueOfOneThatHasMissedMore) {
+  car::Hunger starved;
+  car::Hunger other;
+  const Instant now{10s};
+  for (int frame = 0; frame < 8; ++frame) starved.note_miss(2, 1, 0);
+  other.note_miss(1, 1, 0);
+  EXPECT_EQ(starved.packets_ahead_of(other, now), 2);
+  EXPECT_EQ(other.packets_ahead_of(starved, now), 0);
+  starved.note_rescue(now);
+  EXPECT_EQ(starved.packets_ahead_of(other, now), 0);
 }
 
 }  // namespace

@@ -24,6 +24,7 @@ constexpr double kSensedShare = 0.7;
 constexpr double kLoadMax = 0.7;
 constexpr double kLoadMaxInSlots = 0.5;  // where nothing announces a resend, and nobody listens first
 constexpr double kLoadMaxInCompany = 0.95;
+constexpr double kBusyForeignLoad = 0.2;
 constexpr double kNearlyFull = 0.85;  // of the share
 
 // One ration is this much of the room, and can be saved up for a burst.
@@ -86,6 +87,8 @@ double AirGauge::busy_share() const { return load_ * kSensedShare; }
 double AirGauge::limit() const { return in_company_ ? std::max(share_, kLoadMaxInCompany) : share_; }
 
 double AirGauge::room() const { return measured_for_ > 0us ? limit() - std::max(load_, usual_load_) : 0; }
+
+bool AirGauge::is_busy(Instant now) const { return foreign_load(now) > kBusyForeignLoad; }
 
 bool AirGauge::is_nearly_full() const { return usual_load_ > kNearlyFull * limit(); }
 

@@ -32,6 +32,7 @@ class AirGauge {
   // All that the radio senses but the video that it decodes: safety beacons, other services, distant cars,
   // resends and short messages.
   std::optional<double> foreign_load(Instant now) const;
+  bool is_busy(Instant now) const;  // with so much else that each short message costs frames
   bool is_nearly_full() const;
   bool has_room() const { return room() > 0; }
 

@@ -1,6 +1,7 @@
 #include "car/path/receiver_path.h"
 
 #include "car/path/upkeep.h"
+#include "car/common/knob.h" //DBG
 
 namespace sidelink::car {
 namespace {
@@ -181,7 +182,7 @@ Instant ReceiverPath::due(SiteId site) const {
   const Instant tried = tried_.contains(site) ? tried_.at(site) : kLongAgo;
   if (tried < overdue_at_ - kAnswerWait) return overdue_at_;
   if (!is_own(site)) return tried + kSweepGap;
-  return tried + (tried < overdue_at_ + 2 * kSearchGapMin ? kSearchGapMin : kSearchGapMax);
+  return tried + (tried < overdue_at_ + 2 * kSearchGapMin && (!KNOB(RX, 0) || tried > last_notice_) ? kSearchGapMin : kSearchGapMax);
 }
 
 // The relay's own reply is asked for only while most of a search's credit is left.
@@ -284,7 +285,7 @@ bool ReceiverPath::post(SiteId site, wire::UpMessage message, int64_t kept, Inst
 
 // A modem that has slept hears nothing for up to a third of a second, but sending wakes it at once.
 void ReceiverPath::wake_modem(FrameNumber frame, Instant now) {
-  if (!usable(now)) return;
+  if (!usable(now) || round_trip().too_slow()) return;
   const Instant busy_at = link_.sessions().busy_at();
   if (now - busy_at < kModemAwake) return;
   if (context_.modem_sleep.may_sleep())

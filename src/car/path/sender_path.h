@@ -7,6 +7,7 @@
 #include "car/path/echoes.h"
 #include "car/path/news_schedule.h"
 #include "car/path/relay_link.h"
+#include "car/path/relay_state.h"
 #include "car/path/upkeep.h"
 
 namespace sidelink::car {
@@ -207,6 +208,17 @@ class SenderPath {
   bool is_vouched_for(const Peer& peer, SiteId site) const;
 
   // sender_tries.cpp
+  struct Standing {
+    RelayState state = RelayState::kResting;
+    Instant since;  // when the trouble began that calls for tries
+  };
+  Standing standing(const Peer& peer, size_t rank, Instant now) const;
+  RelayState state_in_trouble(const Peer& peer, size_t rank, Instant now) const;
+  Standing standing_while_served(const Peer& peer, size_t rank) const;
+  bool has_untried(const Peer& peer, const Way& way, Instant now) const;
+  bool betters(const Peer& peer, SiteId site, Instant now) const;  // it has a path, and the try seeks a better
+  Instant ration_due(const Peer& peer) const;
+  Instant old_try_due(const Peer& peer, size_t rank, Instant now) const;
   Instant try_due(const Peer& peer, size_t rank, Instant now) const;
   bool is_preferred(SiteId site) const;
   Instant lost_repair_at(SiteId site) const;

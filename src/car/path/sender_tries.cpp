@@ -2,6 +2,8 @@
 #include <ranges>
 
 #include "car/path/sender_path.h"
+#include "car/common/knob.h" //DBG
+#include <cstdio> //DBG
 
 namespace sidelink::car {
 namespace {
@@ -20,7 +22,7 @@ constexpr double kLongSearchShare = 0.25;
 // A slow cell makes every relay seem poor, and looking for a better one must not take the rescues' money. So
 // that has this share of what the stream now earns, saved up for so long, or twice that if no echo is in
 // time.
-constexpr double kBetteringShare = 0.08;
+constexpr double kBetteringShare = 0.02;
 constexpr Duration kRationSaved = 12s;
 
 // Of the income, for tries at all relays in turn: for a stranded receiver, and at relays that fail repairs.
@@ -100,7 +102,7 @@ Instant SenderPath::tried_at(const Peer& peer, SiteId site) const {
 }
 
 // When the relay of that rank should next be tried for that receiver, if money were no object.
-Instant SenderPath::try_due(const Peer& peer, size_t rank, Instant now) const {
+Instant SenderPath::old_try_due(const Peer& peer, size_t rank, Instant now) const {
   const SiteId site = peer.ranking[rank];
   const Seat& seat = peer.seats.at(site);
   const bool awaited = seat.owed || (seat.due != kNever && seat.due != peer.next.due);
@@ -160,6 +162,95 @@ Instant SenderPath::try_due(const Peer& peer, size_t rank, Instant now) const {
   return repeat(since(second) + (kept ? 0us : kRoundGap), gap_max);
 }
 
+bool SenderPath::has_untried(const Peer& peer, const Way& way, Instant now) const {
+  return std::ranges::any_of(peer.ranking | std::views::take(kSweptMax), [&](SiteId each) {
+    const Way& other = ways_.at(each);
+    const Duration takes = !is_open(each, now) ? kFrameDeadline : other.poor() ? 0us : kRepeatGap;
+    return (!other.fresh && tried_at(peer, each) < std::min(peer.fell_at, way.attached)) ||
+           now - other.attached < takes || (KNOB(ONE, 1) && &other != &way && replies(other, now) && (peer.seats.at(each).due != kNever && peer.seats.at(each).due != peer.next.due));
+  });
+}
+
+SenderPath::Standing SenderPath::standing(const Peer& peer, size_t rank, Instant now) const {
+  using enum RelayState;
+  const SiteId site = peer.ranking[rank];
+  const Seat& seat = peer.seats.at(site);
+  const Way& way = ways_.at(site);
+  if (!peer.sought() || seat.owed || (seat.due != kNever && seat.due != peer.next.due)) return {};
+  if (way.fresh && way.poor() && (peer.best == kGood || has_untried(peer, way, now)))
+    return {kStandby, peer.best < kGood ? std::min(peer.fell_at, way.attached) : way.attached};
+  if (way.fresh && way.unfit && !peer.stranded(now)) return {kUnfit, way.attached};
+  return peer.missed() || peer.best < kGood ? Standing{state_in_trouble(peer, rank, now), peer.fell_at}
+                                            : standing_while_served(peer, rank);
+}
+
+RelayState SenderPath::state_in_trouble(const Peer& peer, size_t rank, Instant now) const {
+  using enum RelayState;
+  const SiteId site = peer.ranking[rank];
+  const Grade grade = peer.echoes.grade(site);
+  if (peer.stranded(now) && !is_preferred(site)) return kSwept;
+  if (peer.news.blind && peer.best == kNone && is_open(site, now)) return kPolled;
+  if (!peer.missed() && peer.best > kNone) {
+    if (KNOB(SCOUT, 1) && is_open(site, now) && site != peer.next.site && (site != link_.home() || grade > kNone) && ways_.at(site).took >= kFrameDeadline) return kScouted;
+    if ((peer.best == kSlow || grade == kSlow) && peer.echoes.fails_repairs(site)) return kFailing;
+  }
+  if (rank >= 2) return kReserve;
+  return peer.best < kGood || grade == kGood || peer.kept() == 1 ? kFirstChoice : kSecondChoice;
+}
+
+SenderPath::Standing SenderPath::standing_while_served(const Peer& peer, size_t rank) const {
+  using enum RelayState;
+  const SiteId site = peer.ranking[rank];
+  const Grade grade = peer.echoes.grade(site);
+  const bool kept = rank < peer.kept();
+  // A lost repair is a new trouble, so the gaps that had grown at other relays begin again.
+  const auto since = [&](SiteId each) {
+    return std::max({peer.echoes.fell_at(each), moved_, site == peer.route ? kLongAgo : lost_repair_at(peer.route)});
+  };
+  if (grade == kGood)
+    return {kept && tried_at(peer, site) < peer.fell_at - kAnswerWait ? kUnconfirmed : kResting, peer.fell_at};
+  if (grade == Grade::kShaken) return {site == peer.route ? RelayState::kShaken : kResting, since(site)};
+  if (is_preferred(site)) return {kept && grade == kDoubtful ? kResting : kWanted, since(site)};
+  const SiteId second = peer.ranking[peer.kept() - 1];
+  return {peer.echoes.grade(second) >= kDoubtful ? kResting : kept ? kWanted : kSpare, since(second)};
+}
+
+bool SenderPath::betters(const Peer& peer, SiteId site, Instant now) const {
+  return peer.best > kNone && !peer.missed() && !is_way_out(peer, site, now);
+}
+
+Instant SenderPath::ration_due(const Peer& peer) const {
+  return ration_paid_ - (peer.best == kSlow ? 2 : 1) * kRationSaved;
+}
+
+// When the relay of that rank should next be tried for that receiver, if the budget can pay.
+Instant SenderPath::try_due(const Peer& peer, size_t rank, Instant now) const {
+  if (KNOB(OLD, 0)) return old_try_due(peer, rank, now);
+  const auto [state, since] = standing(peer, rank, now);
+  if (state == RelayState::kResting) return kNever;
+  const SiteId site = peer.ranking[rank];
+  const Way& way = ways_.at(site);
+  const bool open = is_open(site, now);
+  TryPace pace = kTryPaces[raw(state)];
+  // Round trips from before an attach may be those of a hold that is over.
+  pace.gap_min = std::max(pace.gap_min, std::min(reply_wait(way), kFailoverMax / (open ? 2 : 4)));
+  if (state == RelayState::kSwept) pace.gap_min = pace.gap_max = std::max(pace.gap_min, sweep_gap(peer));
+  if (state == RelayState::kFailing)
+    pace.gap_min = std::clamp(from_seconds(sweep_bytes(peer) / (kFailingShare * income_)), pace.gap_min, pace.gap_max);
+  if (state == RelayState::kFailing) pace.gap_max = 2 * kRoundGap;
+  if (state == RelayState::kReserve && peer.best == kNone) pace.gap_max = kRoundGap;
+  if (lost_repair_at(peer.route) != kLongAgo) pace.gap_max = std::min(pace.gap_max, 2 * kRoundGap);
+  const Instant tried = !open ? way.attached : state == RelayState::kScouted ? way.called : peer.seats.at(site).tried;
+  Instant due = repeat_at(tried, since + pace.first, pace.gap_min, std::max(pace.gap_min, pace.gap_max));
+  // Jitter begins a new trouble every second, so a receiver that has a path hurries only within a ration.
+  if (betters(peer, site, now) && now < ration_due(peer)) {
+    if (!is_pressing(peer, now) && !(state == RelayState::kFailing && peer.best == kSlow && peer.asks(now))) return std::max(due, ration_due(peer));
+    due = std::max(due, tried + pace.gap_max);
+  }
+  // Its round will do.
+  return site == peer.next.site && due > peer.next.due - kRepeatGap ? kNever : due;
+}
+
 // When that receiver's share of the budget pays for a try at a relay that it does not keep.
 Instant SenderPath::search_due(const Peer& peer, Instant now) const {
   const auto needy =
@@ -200,10 +291,12 @@ void SenderPath::try_next(Instant now) {
       const SiteId site = peer.ranking[rank];
       const Instant due = try_due(peer, rank, now);
       if (!is_due(due, now) || (can_wait(peer, rank, now) && budget_.spare(now) < kTwoRepairsBytes)) continue;
-      const bool betters = peer.best > kNone && !peer.missed() && !is_way_out(peer, site, now) &&
-                           !is_pressing(peer, now) &&
+      bool betters = this->betters(peer, site, now);
+      if (KNOB(OLD, 0)) {
+      betters = betters && !is_pressing(peer, now) &&
                            !(peer.best == kSlow && peer.asks(now) && peer.echoes.fails_repairs(site));
-      if (betters && !is_due(ration_paid_ - (peer.best == kSlow ? 2 : 1) * kRationSaved, now)) continue;
+      if (betters && !is_due(ration_due(peer), now)) continue;
+      }
       const bool open = is_open(site, now);
       const bool searches =
           rank >= 2 && !(open && ways_[site].fresh) && (!is_preferred(site) || (!open && peer.best < kGood));
@@ -221,6 +314,7 @@ void SenderPath::try_next(Instant now) {
   const auto [ignored, poor, searches, due, rank, site, betters] = first;
   if (site == kNoSite) return;
 
+  if (KNOB(TRY,0)) for (const Peer& peer : values(peers_)) { size_t r = std::ranges::find(peer.ranking, site) - peer.ranking.begin(); if (r < peer.ranking.size() && try_due(peer, r, now) <= now) { printf("T %.3f car%d site%d state%d best%d missed%d press%d betters%d open%d\n", to_seconds(now.time_since_epoch()), (int)raw(peer.news.car), (int)raw(site), (int)standing(peer, r, now).state, (int)peer.best, peer.missed(), is_pressing(peer, now), betters, is_open(site, now)); break; } } //DBG
   is_due(now + kSummonsGap, now);
   // An attach leaves enough to finish the tries that are under way, and one that is repeated its own too.
   const int64_t failover = failover_bytes(context_.prices(budget_), peers_.size());
@@ -233,8 +327,8 @@ void SenderPath::try_next(Instant now) {
   if (searches) searched_ = now;
   const auto bytes = static_cast<double>(try_bytes(context_.prices(budget_), 1));
   if (betters)
-    ration_paid_ = std::max(ration_paid_, now) +
-                   std::min(from_seconds(bytes / (kBetteringShare * income_)), kRationSaved / 4);
+    ration_paid_ = std::min(std::max(ration_paid_, now) +
+                   std::min(from_seconds(bytes / (KNOB(BETTER, kBetteringShare) * income_)), kRationSaved / 4), now + 2 * kRationSaved + kRoundGap);
 }
 
 // One call serves all the receivers whose turn at that relay is near. A blind one is told over cellular, and
@@ -247,6 +341,10 @@ void SenderPath::try_at(SiteId site, Instant now) {
   for (auto& [car, peer] : peers_) {
     const auto rank = static_cast<size_t>(std::ranges::find(peer.ranking, site) - peer.ranking.begin());
     if (rank == peer.ranking.size() || try_due(peer, rank, now) > now + kRepeatGap / 2) continue;
+    if (!KNOB(OLD, 0) && standing(peer, rank, now).state == RelayState::kScouted) {
+      way.call_at = wakeup_ = now;
+      continue;
+    }
     Seat& seat = peer.seats[site];
     seat.tried = now;
     if (way.unfit && peer.best > kSlow && peer.route != kNoSite && site != peer.route) {

@@ -391,7 +391,7 @@ void Receiver::ask(bool fresh, Instant now) {
   };
   if (std::ranges::all_of(feedback.requests, only_doubts))
     return send_request(
-        feedback, policy.direct_resend && context_.air.is_nearly_full() ? 0 : router_.copies_least(), now);
+        feedback, router_.spares_air(now) ? 0 : router_.copies_least(), now);
   const RequestRouter::Heard sender{std::max(last_direct_, companions_.last_resend()), large_refused_,
                                     notices_by_cellular_ && now - last_direct_notice_ < kBlindAfter,
                                     companions_.has_helper()};
@@ -406,7 +406,7 @@ void Receiver::ask(bool fresh, Instant now) {
       if (path_.request(seal(paid), paid.notice_wanted, kept, now))
         context_.counters.add(Counter::kRequestsOverCellular);
     }
-    path_.wake_modem(feedback.requests.back().frame, now);
+    if (in_reach) path_.wake_modem(feedback.requests.back().frame, now);
   }
   if (!policy.request_copy && !policy.direct_resend) return;
   send_request(feedback, router_.take_copies(feedback, sender, now), now);
@@ -428,7 +428,7 @@ void Receiver::send_direct(wire::Feedback feedback, Instant now) {
     // Airtime is not free, so on a settled link only every second feedback asks for a notice.
     const Duration since_notice = now - last_direct_notice_;
     const bool crowded = context_.channel.is_crowded(now);
-    const Duration gap = crowded ? kFeedbackGapCrowded : kFeedbackGap;
+    const Duration gap = crowded || context_.air.is_busy(now) ? kFeedbackGapCrowded : kFeedbackGap;
     const bool young = now - joined_at_ < kYouth;
     feedback.notice_wanted = since_notice > gap || young || feedback.searching;
     if (feedback.notice_wanted) feedback.clock_gain = clock_.gain(frame_clock_.newest_capture());

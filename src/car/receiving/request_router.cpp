@@ -69,6 +69,11 @@ void RequestRouter::note_fresh_loss(const wire::Feedback& request) {
     cheap_misses_ = std::min(cheap_misses_ + 1, kOverdueMisses);
 }
 
+bool RequestRouter::spares_air(Instant now) const {
+  if (context_.policy().direct_resend) return context_.air.is_nearly_full();
+  return context_.air.is_busy(now) && !context_.channel.is_crowded(now);
+}
+
 int RequestRouter::copies_least() const { return detector_.overtaken_share() > kOvertakenOften ? 2 : 1; }
 
 int RequestRouter::copies_needed() const {
@@ -95,8 +100,7 @@ bool RequestRouter::is_dead(const Heard& sender, Instant now) const {
 // A burst's channel is crowded, so only a frame that is cheap or would prevent a freeze gets many. On a
 // channel that is nearly full, copies cost more frames than they save.
 int RequestRouter::copies(const wire::Feedback& request, const Heard& sender, Instant now) const {
-  if (context_.policy().direct_resend && context_.air.is_nearly_full() && !context_.channel.is_crowded(now))
-    return 1;
+  if (spares_air(now) && !context_.channel.is_crowded(now)) return 1;
   const int packets = packets_in(request);
   const bool dead = is_dead(sender, now);
   const bool urgent = request.since_shown > kFreeze - 3 * kFrameDeadline && !sender.large_refused;

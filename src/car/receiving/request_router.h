@@ -36,6 +36,8 @@ class RequestRouter {
   void note_rescue() { cheap_misses_ = 0; }
   bool worth_cellular(const wire::Feedback& request, const Heard& sender, Instant now) const;
 
+  bool spares_air(Instant now) const;  // copies and doubts would cost more frames than they save
+
   // On a link that reorders heavily, one copy alone is often held back.
   int copies_least() const;
 

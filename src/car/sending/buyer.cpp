@@ -1,4 +1,5 @@
 #include "car/sending/buyer.h"
+#include "car/common/knob.h" //DBG
 
 namespace sidelink::car {
 namespace {
@@ -41,7 +42,7 @@ Asks Buyer::choose(const SentFrame& frame, const Asks& asks, Instant now) {
     const double later = ask->in_burst ? std::min(frame.dependants, 2.0) : frame.dependants;
     const double value =
         (worth(ask->since_shown) * ask->chance + later * std::sqrt(ask->chance)) * (1 - ask->radio_chance);
-    if (ask->chance < kChanceMin) {
+    if (ask->chance < (ask->overdue() ? kChanceMin : KNOB(CMIN, kChanceMin))) {
       ask->refuse(Counter::kRefusedLate, context_.counters);
       continue;
     }
@@ -68,7 +69,9 @@ Asks Buyer::choose(const SentFrame& frame, const Asks& asks, Instant now) {
     const double gain = std::max(profit, std::ranges::all_of(deal.asks, &Ask::overdue) ? deal.value : 0);
     if (gain <= gain_best) continue;
     const double hunger = (*std::ranges::max_element(deal.asks, {}, &Ask::hunger))->hunger;
-    const int64_t room = hunger > 0 ? budget_.available_for_rescue(hunger, now) : available;
+    const double ahead = (*std::ranges::min_element(deal.asks, {}, &Ask::packets_ahead))->packets_ahead;
+    const int64_t room = (hunger > 0 ? budget_.available_for_rescue(hunger, now) : available) -
+                         std::llround(2 * ahead * leg_bytes());
     if (const std::optional<Counter> against = objection(frame, deal, room)) {
       reason = *against;
     } else {
@@ -118,7 +121,7 @@ double Buyer::market_price(Instant now) {
 double Buyer::price(const SentFrame& frame, const Asks& asks, Instant now) {
   const double market = market_price(now);
   if (std::ranges::any_of(asks, [](const Ask* ask) { return ask->radio_chance > 0; }))
-    return std::min(market, kPriceBesideResends);
+    return std::min(market, KNOB(PRES, kPriceBesideResends));
   if (!std::ranges::all_of(asks, &Ask::in_burst)) return market;
   // The burst has more frames to come, and the smallest never costs more than this.
   if (can_shrink_) return std::min(market, 2 * kSmallestFramePackets * leg_bytes());

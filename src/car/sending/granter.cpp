@@ -1,4 +1,6 @@
 #include "car/sending/granter.h"
+#include "car/common/knob.h" //DBG
+#include <cstdio> //DBG
 
 namespace sidelink::car {
 namespace {
@@ -75,18 +77,36 @@ size_t Granter::size_wanted(Instant capture) {
   return bytes;
 }
 
+// Most viewers must gain by it, so that one with a weak link does not blur the others' picture.
+double Granter::size_share() const {
+  if (!sizer_.can_shrink() || fortunes_.empty() || !KNOB(STRAIN, 1)) return 1;
+  absl::InlinedVector<double, kReceiversMax> shares;
+  for (const auto& [car, fortune] : fortunes_) shares.push_back(fortune.strain.share());
+  std::ranges::sort(shares);
+  return shares[shares.size() / 2];
+}
+
+// A receiver does not say what it has missed, so this goes by the chances that its request was given. Bursts are
+// the sizer's business. On a busy channel short messages cause the loss, and small frames only earn less.
+void Granter::weigh_strain(const SentFrame& frame, Instant now) {
+  for (const Watcher& watcher : audience_.watchers()) {
+    const auto ask = std::ranges::find(frame.asks, watcher.car, &Ask::car);
+    const bool counts = ask != frame.asks.end() && burst_loss(watcher, now) < kMildLoss && !context_.air.is_busy(now);
+    fortune_of(watcher).strain.note(counts ? ask->chance_missed() : 0);
+  }
+}
+
 void Granter::begin_frame(const SourceFrame& frame, Instant now) {
   const bool small = sizer_.asked_small(frame.capture);
   if (!frames_.empty() && !frames_.back().finished) frames_.pop_back();
   std::erase_if(fortunes_, [&](const auto& each) {
     return std::ranges::count(audience_.watchers(), each.first, &Watcher::car) == 0;
   });
-  for (const Watcher& watcher : audience_.watchers())
-    fortune_of(watcher).hunger.note_route(path_.route(watcher.car));
   if (small) small_last_ = now;
   if (small) context_.counters.add(Counter::kFramesSmall);
   for (; !frames_.empty() && frames_.front().deadline < now; frames_.pop_front()) {
     buyer_.learn_from(frames_.front(), now);
+    weigh_strain(frames_.front(), now);
     if (context_.policy().direct_resend) resender_.note_need(frames_.front().lost_outside_bursts(), now);
   }
   frames_.push_back({.number = frame.number,
@@ -165,6 +185,7 @@ std::optional<SenderPath::Sounding> Granter::take_sounding(const Watcher& watche
   Fortune& fortune = fortune_of(watcher);
   const std::optional<SiteId> site = path_.route(watcher.car);
   if (!site || budget_.below_floor()) return {};
+  if (now - fortune.sounded_at < from_ms(KNOB(SGAP, 0))) return {};
   const Lateness late = lateness(watcher, now);
   const bool overdue = fortune.sounded_through != site || now - fortune.sounded_at >= kSoundingGap;
   const bool due = late.in_doubt
@@ -209,7 +230,10 @@ void Granter::weigh_misses(Ask& ask, Instant now) {
   Hunger& hunger = fortunes_[ask.car].hunger;
   if (ask.value == 0 && !ask.refusal)
     hunger.note_miss(ask.wanted.size(), ask.chance, ask.burst_loss, 1 - ask.radio_chance);
-  ask.hunger = hunger.for_repair(ask.wanted.size(), ask.chance, now);
+  ask.hunger = hunger.for_repair(ask.wanted.size(), ask.chance * (1 - ask.radio_chance), now);
+  ask.packets_ahead = 0;
+  for (const auto& [car, other] : fortunes_)
+    ask.packets_ahead = std::max(ask.packets_ahead, other.hunger.packets_ahead_of(hunger, now));
 }
 
 // Gives the chance that the radio alone brings what is wanted. A repair may be late, so its packet is resent
@@ -264,6 +288,7 @@ void Granter::decide(Instant now) {
       asks.erase(there.begin(), there.end());
     }
     for (const Ask& ask : frame.asks) {
+      if (KNOB(DBG,0) == raw(context_.id()) && (ask.refusal || ask.value > 0)) printf("D %.3f car%d f%d n%zu %s ch%.2f left%.0f hun%.2f burst%.2f rc%.2f | av%ld sp%ld rep%ld r0=%ld r1=%ld inc%.0f\n", to_seconds(now.time_since_epoch()), (int)raw(ask.car), frame.number%1000, ask.wanted.size(), ask.wanted.empty() ? "GRANT" : !ask.refusal ? "-" : *ask.refusal==Counter::kRefusedLate ? "late" : *ask.refusal==Counter::kRefusedPrice ? "price" : *ask.refusal==Counter::kRefusedBudget ? "budget" : *ask.refusal==Counter::kRefusedNoPath ? "nopath":"other", ask.chance, to_ms(frame.time_left(ask,now)), ask.hunger, ask.burst_loss, ask.radio_chance, budget_.available(now), budget_.spare(now), budget_.available_for_repairs(now), budget_.available_for_rescue(0,now), budget_.available_for_rescue(1,now), budget_.income_per_s()); //DBG
       if (ask.refusal && !ask.wanted.empty()) refusals_.note(ask.car, *ask.refusal, now);
     }
   }

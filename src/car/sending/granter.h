@@ -15,6 +15,7 @@
 #include "car/sending/journey_history.h"
 #include "car/sending/recent_refusals.h"
 #include "car/sending/repair_quota.h"
+#include "car/sending/strain.h"
 
 namespace sidelink::car {
 
@@ -29,10 +30,11 @@ class Granter {
         chain_(source.chained ? std::optional(ReferenceChain{}) : std::nullopt),
         sizer_(context.policy().adaptive ? source.nominal_bytes_per_s : 0, source),
         buyer_(context, budget, path, sizer_.can_shrink()),
-        resender_(context, stream) {}
+        resender_(context, stream) { static std::map<const void*, SofteningHistory> all; ration().go_on_from(all[&context]); }
 
   // The size to ask of the frame that is about to be encoded, or 0 for its usual one.
   size_t size_wanted(Instant capture);
+  double size_share() const;  // of the usual size, that lasting misses call for
   SofteningRation& ration() { return sizer_.ration(); }
   bool may_burden_others(Instant capture) {
     return ration().take_burden(capture, std::min(capture - last_capture_, kCaptureGapMax));
@@ -81,6 +83,7 @@ class Granter {
     Instant shown;  // the capture of the last frame that it showed, as its requests tell
     uint8_t rescues = 0;
     Hunger hunger;
+    Strain strain;
     Instant helped_at = kLongAgo;  // when it last asked another receiver for resends
     Instant sounded_at = kLongAgo;
     SiteId sounded_through = kNoSite;
@@ -92,6 +95,7 @@ class Granter {
   Duration journey_min(const Ask& ask) const;
   double chance(const SentFrame& frame, const Ask& ask, Instant now);
   double resend(const SentFrame& frame, Ask& ask, Instant now);
+  void weigh_strain(const SentFrame& frame, Instant now);
   void weigh_misses(Ask& ask, Instant now);
   void grant(SentFrame& frame, SiteId site, const Asks& asks, Instant now);
 

@@ -338,16 +338,29 @@ void Sender::find_common_frames(ReferenceState& state, Instant capture) {
   }
 }
 
+// In whole packets, since a short one is as easily lost as a full one.
+std::optional<double> Sender::strained_bytes_per_s(const ReferenceState& state, Instant capture) const {
+  if (context_.channel.is_crowded(capture)) return {};
+  const double period_s = to_seconds(context_.channel.period());
+  const double usual = source_.nominal_bytes_per_s * period_s;
+  const double share = granter_.size_share();
+  const double packets = std::max<double>(std::floor(share * usual / kPacketVideoBytes + 0.5), KNOB(LEAST, 4));
+  const double bytes = std::max(packets * kPacketVideoBytes, state.least_bytes_per_s * period_s);
+  return share < 1 && bytes < usual ? std::optional(bytes / period_s) : std::nullopt;
+}
+
 void Sender::narrow_to_fair_share(ReferenceState& state, Instant capture) {
   SharedChannel& channel = context_.channel;
   const std::optional<double> fair = channel.fair_bytes_per_s(capture);
-  const std::optional<double> rate = budget_.narrow_to(fair, capture);
+  const std::optional<double> strained = fair ? std::nullopt : strained_bytes_per_s(state, capture);
+  const std::optional<double> rate = budget_.narrow_to(strained ? strained : fair, capture);
   channel.note_asked(0);
   if (!rate || *rate * (channel.halved() ? 2 : 1) >= source_.nominal_bytes_per_s) return;
   state.bytes_wanted = static_cast<size_t>(std::lround(*rate * to_seconds(channel.period())));
   state.small = true;
-  state.cause = channel.halved() ? Narrowing::kHalfRate : Narrowing::kSharedChannel;
   narrowed_capture_ = capture;
+  state.cause = strained ? Narrowing::kLoss : channel.halved() ? Narrowing::kHalfRate : Narrowing::kSharedChannel;
+  if (strained) return;
   // What the cap adds to a squeezed frame is load too. Frames before the first are all key frames, which say
   // little of the rest.
   const bool squeezed = *fair < state.least_bytes_per_s;

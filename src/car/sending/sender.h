@@ -59,6 +59,7 @@ class Sender {
   uint32_t frames_behind(Instant capture);
   Instant review_lags(Instant capture);
   void find_common_frames(ReferenceState& state, Instant capture);
+  std::optional<double> strained_bytes_per_s(const ReferenceState& state, Instant capture) const;
   void narrow_to_fair_share(ReferenceState& state, Instant capture);
   void wind_down(Instant now);
   bool owes_video() const;

@@ -50,9 +50,14 @@ struct Ask {
   double chance = 0;               // of a repair being in time, as last judged
   double value = 0;                // in frames, when it was first priced
   double hunger = 0;               // as Hunger gives it
+  double packets_ahead = 0;        // likewise
   std::optional<Counter> refusal;  // the first, since every refused ask is too late in the end
 
   bool overdue() const { return hunger > 0; }  // it is granted at any price
+  double chance_missed() const {               // once its frame is over
+    if (std::ranges::count(lost, true) == 0) return 0;
+    return (wanted.empty() ? 1 - chance : 1) * (1 - radio_chance);
+  }
   bool wants(uint16_t index) const { return std::ranges::binary_search(wanted, index); }
 
   // Counted once, however often the receiver asks again, and not while resends are likely to serve it.

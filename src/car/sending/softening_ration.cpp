@@ -1,6 +1,7 @@
 #include "car/sending/softening_ration.h"
 
 #include <algorithm>
+#include "car/common/knob.h" //DBG
 #include <utility>
 
 namespace sidelink::car {
@@ -36,10 +37,16 @@ bool SofteningRation::take_small(Instant capture, Duration interval) {
 }
 
 bool SofteningRation::take_burden(Instant capture, Duration interval) {
+  if (KNOB(NOBURDEN, 0) && capture == asked_at_ && !charges_.contains(capture)) return false;
   if (burden_harms_ && !take(capture, interval, 0us)) return false;
   asked_at_ = granted_at_ = capture;
   burdened_ = true;
   return true;
+}
+
+void SofteningRation::go_on_from(SofteningHistory& history) {
+  history_ = &history;
+  if (KNOB(CARRY, 0)) { charges_ = history.charges; for (auto& each : charges_) total_ += each.second; }
 }
 
 void SofteningRation::note_unasked(Instant from, Instant until) {
@@ -57,6 +64,12 @@ bool SofteningRation::take(Instant capture, Duration interval, Duration reserve)
   for (; !charges_.empty() && capture - charges_.begin()->first > kWindow; charges_.erase(charges_.begin()))
     total_ -= charges_.begin()->second;
   const Duration hold = source_.reduced_hold;
+  if (KNOB(WAY, 0) == 1) {
+    if (history_->paid_until + from_seconds(to_seconds(hold + interval) * KNOB(ONEIN, 5)) > capture + from_seconds(KNOB(SAVED, 3) * KNOB(ONEIN, 5))) return false;
+    granted_at_ = capture;
+    charge(capture, interval);
+    return true;
+  }
   const Duration pause = charges_.empty() ? kWindow : capture - charges_.rbegin()->first;
   if (pause <= kStretchPause && capture + hold - stretch_began_ >= kStretchMax) return false;
   if (total_ + hold < kRation - kHoldsSetAside * hold) {
@@ -77,6 +90,8 @@ void SofteningRation::charge(Instant capture, Duration interval) {
   if (charges_.empty() || capture - charges_.rbegin()->first > kStretchPause) stretch_began_ = capture;
   if (!charges_.emplace(capture, interval).second) return;
   total_ += interval;
+  history_->paid_until = std::max(history_->paid_until, capture) + from_seconds(to_seconds(interval) * KNOB(ONEIN, 5));
+  if (KNOB(CARRY, 0)) history_->charges = charges_;
   if (lone_cost_) *lone_cost_ += interval;
 }
 

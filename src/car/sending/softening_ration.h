@@ -10,8 +10,10 @@
 
 namespace sidelink::car {
 
+struct SofteningHistory { Instant paid_until = kLongAgo; std::map<Instant, Duration> charges; };
 class SofteningRation {
  public:
+  void go_on_from(SofteningHistory& history);
   explicit SofteningRation(const SourceInfo& source) : source_(source) {}
 
   // Whether the frame that is about to be encoded may be made small for some of the receivers.
@@ -30,6 +32,8 @@ class SofteningRation {
   void charge(Instant capture, Duration interval);
 
   SourceInfo source_;
+  SofteningHistory own_;
+  SofteningHistory* history_ = &own_;
   std::map<Instant, Duration> charges_;  // by capture
   Duration total_{};
   Instant stretch_began_;
