@@ -74,13 +74,17 @@ TEST_F(FrameSizerTest, AFrameThatIsNotWorthShrinkingStillFitsTheRadio) {
   EXPECT_LT(frame({0.5}), kUsualBytes);
 }
 
-TEST_F(FrameSizerTest, OneBadLinkSoftensTheOthersForFiveSecondsAtAStretchAndAQuarterOfAnyMinute) {
-  EXPECT_GT(time_small({0, 0.5}, 5s), 4500ms);
-  EXPECT_EQ(time_small({0, 0.5}, 900ms), 0ms);
+TEST_F(FrameSizerTest, OneBadLinkSoftensTheOthersThroughABurstAndThenInOneFrameOfFive) {
+  EXPECT_EQ(time_small({0, 0.5}, 3400ms), 3400ms);
+  time_small({0, 0.5}, 200ms);
+  for (int turn = 0; turn < 20; ++turn) EXPECT_EQ(time_small({0, 0.5}, 5 * kInterval), kInterval);
+}
+
+TEST_F(FrameSizerTest, OneBadLinkSoftensTheOthersForUnderAQuarterOfAnyMinute) {
   for (int minute = 0; minute < 3; ++minute) {
     const Duration small = time_small({0, 0.5}, 60s);
     EXPECT_LE(small, 15s);
-    EXPECT_GT(small, 12s);
+    EXPECT_GE(small, 12s);
   }
 }
 

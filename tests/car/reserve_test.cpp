@@ -33,6 +33,7 @@ TEST(Reserve, TheHungrierAReceiverIsTheMoreOfItItMayHave) {
 TEST(Hunger, AReceiverWhoseMissesAreAllDearWaitsNoLongerForARescue) {
   const Instant now{1h};
   car::Hunger hunger;
+  hunger.note_granted(now);
   for (int frame = 0; frame < 14; ++frame) hunger.note_miss(2, 1, 0);
   EXPECT_EQ(hunger.for_repair(2, 1, now), 0.5);
   EXPECT_EQ(hunger.for_repair(1, 1, now), 0.5);
@@ -42,6 +43,7 @@ TEST(Hunger, AReceiverWhoseMissesAreAllDearWaitsNoLongerForARescue) {
 TEST(Hunger, GrowsWithCheapMissesOutsideHeavyBurstsAndEndsWithARescue) {
   const Instant now{1h};
   car::Hunger hunger;
+  hunger.note_granted(now);
   for (int frame = 0; frame < 100; ++frame) {
     hunger.note_miss(2, 1, 0.9);
     hunger.note_miss(3, 1, 0);

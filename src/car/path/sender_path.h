@@ -70,6 +70,7 @@ class SenderPath {
 
   // A sounding only measures the way to a receiver, and the caller adds the notice that pads it. It gives the
   // number under which the receiver will report it, or none if it could not be paid for.
+  bool may_hurry(CarId car, Instant now) const { return !peers_.contains(car) || now >= ration_due(peers_.at(car)); }
   std::optional<Sounding> sounding_owed(Instant now) const;
   std::optional<uint16_t> sound(const Sounding& sounding, ByteView notice, Instant now);
   // Of any answer. If it was padded, and its relay is now the one for repairs, this gives when it was sent.
@@ -166,6 +167,11 @@ class SenderPath {
       if (std::exchange(well, false) || now - fell_at > kRoundGap) fell_at = now;
     }
     bool asks(Instant now) const { return now - kAskingFor < news.asked_at; }  // for repairs
+    // A try at that relay is under way.
+    bool awaits(SiteId site) const {
+      const Seat& seat = seats.at(site);
+      return seat.owed || (seat.due != kNever && seat.due != next.due);
+    }
     bool sought() const { return news.blind || !news.offline; }
     bool missed() const { return next.site == kNoSite && sought(); }
     // It hears its summonses, and has had no relay for longer than a failover takes.
@@ -207,19 +213,22 @@ class SenderPath {
   void note_risked(const Peer& peer, SiteId site, Instant now);
   bool is_vouched_for(const Peer& peer, SiteId site) const;
 
-  // sender_tries.cpp
+  // sender_states.cpp
   struct Standing {
     RelayState state = RelayState::kResting;
     Instant since;  // when the trouble began that calls for tries
   };
   Standing standing(const Peer& peer, size_t rank, Instant now) const;
+  bool others_go_first(const Peer& peer, SiteId site, Instant now) const;
   RelayState state_in_trouble(const Peer& peer, size_t rank, Instant now) const;
   Standing standing_while_served(const Peer& peer, size_t rank) const;
-  bool has_untried(const Peer& peer, const Way& way, Instant now) const;
-  bool betters(const Peer& peer, SiteId site, Instant now) const;  // it has a path, and the try seeks a better
-  Instant ration_due(const Peer& peer) const;
-  Instant old_try_due(const Peer& peer, size_t rank, Instant now) const;
-  Instant try_due(const Peer& peer, size_t rank, Instant now) const;
+  Duration paid_gap(const Peer& peer, RelayState state) const;
+  Instant try_due(const Peer& peer, size_t rank, Instant now) const;  // if the budget can pay
+
+  // sender_tries.cpp
+  bool only_betters(const Peer& peer, SiteId site, Instant now) const;  // a path that it has
+  Instant ration_due(const Peer& peer) const;                           // when that pays for such a try
+  void draw_on_ration(double bytes, Instant now);
   bool is_preferred(SiteId site) const;
   Instant lost_repair_at(SiteId site) const;
   bool is_way_out(const Peer& peer, SiteId site, Instant now) const;
@@ -227,7 +236,6 @@ class SenderPath {
   bool is_pressing(const Peer& peer, Instant now) const;
   Instant tried_at(const Peer& peer, SiteId site) const;
   double sweep_bytes(const Peer& peer) const;
-  Duration sweep_gap(const Peer& peer) const;
   Instant search_due(const Peer& peer, Instant now) const;
   bool can_wait(const Peer& peer, size_t rank, Instant now) const;
   bool attach(SiteId site, int64_t kept, Instant now);

@@ -81,6 +81,8 @@ std::optional<uint16_t> SenderPath::sound(const Sounding& sounding, ByteView not
   if (sounding.padded) {
     note_risked(peer, sounding.site, now);
     peer.padded_at = peer.seats[sounding.site].sounded = now;
+  } else {
+    draw_on_ration(2 * message_bytes(context_.prices(budget_)), now);
   }
   peer.echoes.note_sent({number, sounding.site, now, sounding.padded});
   return number;

@@ -126,6 +126,7 @@ void Granter::keep(SealedPackets made, Instant now) {
 void Granter::finish_frame(Instant capture, size_t bytes, Instant now) {
   SentFrame& frame = frames_.back();
   sizer_.note_sent(capture, bytes);
+  context_.softening_paid_until = ration().paid_until();
   const Duration took = now - capture;
   const Duration usual = encode_time_.value_or(took);
   encode_time_ = usual + (took - usual) / 8;
@@ -185,7 +186,7 @@ std::optional<SenderPath::Sounding> Granter::take_sounding(const Watcher& watche
   Fortune& fortune = fortune_of(watcher);
   const std::optional<SiteId> site = path_.route(watcher.car);
   if (!site || budget_.below_floor()) return {};
-  if (now - fortune.sounded_at < from_ms(KNOB(SGAP, 0))) return {};
+  if (now - fortune.sounded_at < kRoundGap && !path_.may_hurry(watcher.car, now)) return {};
   const Lateness late = lateness(watcher, now);
   const bool overdue = fortune.sounded_through != site || now - fortune.sounded_at >= kSoundingGap;
   const bool due = late.in_doubt

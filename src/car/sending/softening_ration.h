@@ -4,17 +4,19 @@
 // asked for, since a source does not return to the whole picture at once.
 #pragma once
 
-#include <map>
+#include <set>
 
 #include "base/frame.h"
 
 namespace sidelink::car {
 
-struct SofteningHistory { Instant paid_until = kLongAgo; std::map<Instant, Duration> charges; };
 class SofteningRation {
  public:
-  void go_on_from(SofteningHistory& history);
   explicit SofteningRation(const SourceInfo& source) : source_(source) {}
+
+  // The ration is the car's, and goes on from one of its streams to the next.
+  Instant paid_until() const { return paid_until_; }
+  void go_on_from(Instant paid_until) { paid_until_ = paid_until; }
 
   // Whether the frame that is about to be encoded may be made small for some of the receivers.
   bool take_small(Instant capture, Duration interval);
@@ -32,15 +34,11 @@ class SofteningRation {
   void charge(Instant capture, Duration interval);
 
   SourceInfo source_;
-  SofteningHistory own_;
-  SofteningHistory* history_ = &own_;
-  std::map<Instant, Duration> charges_;  // by capture
-  Duration total_{};
-  Instant stretch_began_;
+  std::set<Instant> charged_;  // the last captures that were
+  Instant paid_until_ = kLongAgo;
   Instant asked_at_ = kLongAgo;
   Instant granted_at_ = kLongAgo;  // with a charge or for free
   Instant sent_at_ = kLongAgo;
-  std::optional<Duration> lone_cost_;  // of the last grant, if that was beyond the ration
   bool burdened_ = false;              // the frame that is being encoded
   bool burden_harms_ = false;
   bool whole_ = true;    // the last frame sent

@@ -1,4 +1,10 @@
-// Makes a lone stream's frames smaller while that pays, as under scattered loss or behind a slow cell.
+// How much smaller one receiver's lasting misses call for frames to be, as under scattered loss or behind a slow
+// cell. It knows nothing of bursts, or of the other receivers.
+//
+// A smaller frame is damaged less often, so such misses fall nearly in proportion. The first bytes that are given
+// up hardly show, and the last cost much of the picture's sharpness. So the smaller frames are, the more misses
+// are borne. The size settles where as many are missed as are borne, and grows back when there are fewer.
+// See journal/smaller-while-it-pays.md.
 #pragma once
 
 #include <algorithm>
@@ -10,16 +16,21 @@ namespace sidelink::car {
 
 class Strain {
  public:
-  // Once for each frame, with the chance that the viewer missed it.
+  // Once for each frame, with the chance that the receiver missed it.
   void note(double missed) {
-    const double borne = KNOB(B, 0.03) / std::pow(share(), KNOB(P, 0.5));
-    excess_ = std::clamp(excess_ + missed - borne, 0.0, KNOB(DEAD, 4) + KNOB(LOGMAX, 1.4) / KNOB(STEP, 0.15));
+    excess_ = std::clamp(excess_ + missed - KNOB(B, kBorne) / std::sqrt(share()), 0.0, KNOB(DEAD, kExcessBorne) + KNOB(XMAX, kExcessMax));
   }
 
-  double share() const { return std::exp(-KNOB(STEP, 0.15) * std::max(excess_ - KNOB(DEAD, 4), 0.0)); }
+  // Of the usual size.
+  double share() const { return std::exp(-KNOB(STEP, kStep) * std::max(excess_ - KNOB(DEAD, kExcessBorne), 0.0)); }
 
  private:
-  double excess_ = 0;
+  static constexpr double kBorne = 0.03;     // of frames, at the usual size
+  static constexpr double kExcessBorne = 4;  // frames, which chance alone may take
+  static constexpr double kStep = 0.15;      // each further miss takes so much off the size
+  static constexpr double kExcessMax = 9.5;  // beyond those, and then frames have a quarter of it
+
+  double excess_ = 0;  // frames that were missed beyond those that are borne
 };
 
 }  // namespace sidelink::car
