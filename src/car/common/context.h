@@ -40,7 +40,6 @@ struct Context {
   uint32_t offers_made = 0;
   // Where the last few streams that the car left had got to, so that rejoining one shows no frame twice.
   std::vector<std::pair<StreamId, FrameNumber>> streams_left;
-  Instant softening_paid_until = kLongAgo;  // as its last stream left its SofteningRation
   Calendar calendar;
   MonthMeter month;
   ModemSleep modem_sleep;

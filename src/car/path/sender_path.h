@@ -110,6 +110,7 @@ class SenderPath {
   // The sender at one relay.
   struct Way {
     Instant attached = kLongAgo;    // the last attach was sent
+    Instant opened = kLongAgo;      // and the newest that has been answered
     Instant open_until = kLongAgo;  // the relay keeps our session so long
     bool fresh = false;             // an attach has been answered, and no call has followed
     Instant asked = kNever;         // the oldest call that has no reply

@@ -82,6 +82,8 @@ void SenderPath::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
   const wire::Reply& reply = delivery.message.reply;
   const bool attached = delivery.kind == wire::Kind::kAttached;
   Way& way = ways_[site];
+  // A modem that held an attach may let it go after a later one, whose session is the one in use.
+  if (attached && delivery.asked < way.opened) return;
   wakeup_ = now;
   // A probe that the relay passes on at once is no reply to a call.
   const bool to_call = !attached && std::ranges::none_of(delivery.message.probes, &wire::Probe::urgent);
@@ -89,7 +91,7 @@ void SenderPath::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
     budget_.spend(-RelayLink::unused_by_reply(delivery.message.probes.size()));
   // A call that was lost may have had credentials.
   const bool strangers = reply.strangers || (attached && way.asked != kNever);
-  if (attached) way = {.attached = way.attached, .fresh = true};
+  if (attached) way = {.attached = way.attached, .opened = delivery.asked, .fresh = true};
   news_.note_heard(site, delivery.arrived);
   way.open_until =
       std::max(way.open_until, delivery.asked + (way.fresh ? kUnusedSessionLasts : kSessionLasts));

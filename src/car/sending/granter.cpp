@@ -126,7 +126,6 @@ void Granter::keep(SealedPackets made, Instant now) {
 void Granter::finish_frame(Instant capture, size_t bytes, Instant now) {
   SentFrame& frame = frames_.back();
   sizer_.note_sent(capture, bytes);
-  context_.softening_paid_until = ration().paid_until();
   const Duration took = now - capture;
   const Duration usual = encode_time_.value_or(took);
   encode_time_ = usual + (took - usual) / 8;

@@ -30,9 +30,7 @@ class Granter {
         chain_(source.chained ? std::optional(ReferenceChain{}) : std::nullopt),
         sizer_(context.policy().adaptive ? source.nominal_bytes_per_s : 0, source),
         buyer_(context, budget, path, sizer_.can_shrink()),
-        resender_(context, stream) {
-    ration().go_on_from(context.softening_paid_until);
-  }
+        resender_(context, stream) {}
 
   // The size to ask of the frame that is about to be encoded, or 0 for its usual one.
   size_t size_wanted(Instant capture);

@@ -43,6 +43,7 @@ class Sender {
 
   StreamId stream() const { return stream_; }
   const SenderPath& path() const { return path_; }
+  SofteningRation& ration() { return granter_.ration(); }
   bool begun() const { return frame_count_ > 0; }
   bool watched() const { return !audience_.empty(); }
   bool awaits_rejoins(Instant now) const { return now < rejoins_until_; }

@@ -22,6 +22,7 @@ struct Outbound {
   std::optional<Sender> sender;
   uint64_t stream_bytes_counted = 0;
   Instant radio_dead_since = kNever;
+  Instant softening_paid_until = kLongAgo;  // as the last stream left its ration
 
   void count_stream_bytes(Instant now);
   void end_stream(Instant now);

@@ -15,12 +15,14 @@ void Outbound::count_stream_bytes(Instant now) {
 }
 
 void Outbound::end_stream(Instant now) {
-  if (sender) sender->end(now);
+  if (!sender) return;
+  sender->end(now);
+  softening_paid_until = sender->ration().paid_until();
   sender.reset();
 }
 
 Sender& Outbound::open_stream() {
-  if (!sender) sender.emplace(parts.context, parts.link, *source);
+  if (!sender) sender.emplace(parts.context, parts.link, *source).ration().go_on_from(softening_paid_until);
   return *sender;
 }
 
