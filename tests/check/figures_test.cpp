@@ -246,5 +246,23 @@ TEST(Figures, SmallFramesAreCountedWithWhatCalledForThem) {
   EXPECT_DOUBLE_EQ(frames["softened_share_max"], 0.05);
 }
 
+// Each of the frames that are missed lacks one packet, which is no trouble by itself.
+TEST(Figures, LastingMissesCallForSmallerFramesOnlyInProportionAndForAWhile) {
+  const auto needless = [](FrameNumber missed_every, FrameNumber small_from, uint32_t bytes) {
+    Drive drive(24s - kInterval);
+    for (FrameNumber frame = missed_every; frame < 250; frame += missed_every) {
+      drive.of<DirectFrame>(frame).receptions[0].stragglers = {{0, 0, kNever}};
+      std::erase_if(drive.all<Shown>(), [&](const Shown& shown) { return shown.number == frame; });
+    }
+    drive.resize(small_from, small_from + 9, bytes);
+    return drive.judge().summary["frames"]["shrunk_without_trouble"].get<int>();
+  };
+  EXPECT_EQ(needless(10, 250, 1120), 0);
+  EXPECT_EQ(needless(40, 250, 6000), 0);
+  EXPECT_EQ(needless(40, 250, 1120), 10);
+  EXPECT_EQ(needless(100, 250, 6000), 10);
+  EXPECT_EQ(needless(10, 500, 6000), 10);
+}
+
 }  // namespace
 }  // namespace sidelink::lab::check

@@ -1,7 +1,6 @@
 #include "car/path/receiver_path.h"
 
 #include "car/path/upkeep.h"
-#include "car/common/knob.h" //DBG
 
 namespace sidelink::car {
 namespace {
@@ -182,7 +181,7 @@ Instant ReceiverPath::due(SiteId site) const {
   const Instant tried = tried_.contains(site) ? tried_.at(site) : kLongAgo;
   if (tried < overdue_at_ - kAnswerWait) return overdue_at_;
   if (!is_own(site)) return tried + kSweepGap;
-  return tried + (tried < overdue_at_ + 2 * kSearchGapMin && (!KNOB(RX, 0) || tried > last_notice_) ? kSearchGapMin : kSearchGapMax);
+  return tried + (tried < overdue_at_ + 2 * kSearchGapMin ? kSearchGapMin : kSearchGapMax);
 }
 
 // The relay's own reply is asked for only while most of a search's credit is left.

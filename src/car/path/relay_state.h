@@ -48,20 +48,20 @@ inline constexpr Duration kFoundInTimeGap = kFailoverMax - 500ms;
 
 inline constexpr TryPace pace_of(RelayState state) {
   constexpr std::array kPaces{
-      TryPace{},                                                         // kResting
-      TryPace{2 * kRoundGap, kRepeatGap, kRepeatGap},                    // kStandby
-      TryPace{kRepeatGap, 2 * kRoundGap, 2 * kRoundGap},                 // kUnfit
-      TryPace{0us, kRepeatGap, kRoundGap},                               // kFirstChoice
-      TryPace{kRepeatGap / 2, kRepeatGap, kRoundGap},                    // kSecondChoice
-      TryPace{kRepeatGap, kRepeatGap, 2 * kRoundGap},                    // kReserve
-      TryPace{0us, kRepeatGap, kRepeatGap},                              // kPolled
-      TryPace{0us, kRoundGap, kRoundGap, 0.15, kFoundInTimeGap},         // kSwept
-      TryPace{0us, kRepeatGap, 2 * kRoundGap, 0.2, kFailingTryGapMax},   // kFailing
-      TryPace{0us, kRepeatGap, kFoundInTimeGap - 100ms},                 // kScouted
-      TryPace{0us, kRepeatGap, kRepeatGap},                              // kUnconfirmed
-      TryPace{kRepeatGap, kRepeatGap, kRoundGap},                        // kShaken
-      TryPace{0us, kRepeatGap, 4s},                                      // kWanted
-      TryPace{kRoundGap, kRepeatGap, 30s},                               // kSpare
+      TryPace{},                                                        // kResting
+      TryPace{2 * kRoundGap, kRepeatGap, kRepeatGap},                   // kStandby
+      TryPace{kRepeatGap, 2 * kRoundGap, 2 * kRoundGap},                // kUnfit
+      TryPace{0us, kRepeatGap, kRoundGap},                              // kFirstChoice
+      TryPace{kRepeatGap / 2, kRepeatGap, kRoundGap},                   // kSecondChoice
+      TryPace{kRepeatGap, kRepeatGap, 2 * kRoundGap},                   // kReserve
+      TryPace{0us, kRepeatGap, kRepeatGap},                             // kPolled
+      TryPace{0us, kRoundGap, kRoundGap, 0.15, kFoundInTimeGap},        // kSwept
+      TryPace{0us, kRepeatGap, 2 * kRoundGap, 0.2, kFailingTryGapMax},  // kFailing
+      TryPace{0us, kRepeatGap, kFoundInTimeGap - 100ms},                // kScouted
+      TryPace{0us, kRepeatGap, kRepeatGap},                             // kUnconfirmed
+      TryPace{kRepeatGap, kRepeatGap, kRoundGap},                       // kShaken
+      TryPace{0us, kRepeatGap, 4s},                                     // kWanted
+      TryPace{kRoundGap, kRepeatGap, 30s},                              // kSpare
   };
   static_assert(kPaces.size() == raw(RelayState::kSpare) + 1);
   return kPaces[raw(state)];

@@ -70,7 +70,9 @@ class SenderPath {
 
   // A sounding only measures the way to a receiver, and the caller adds the notice that pads it. It gives the
   // number under which the receiver will report it, or none if it could not be paid for.
-  bool may_hurry(CarId car, Instant now) const { return !peers_.contains(car) || now >= ration_due(peers_.at(car)); }
+  bool may_hurry(CarId car, Instant now) const {
+    return !peers_.contains(car) || now >= ration_due(peers_.at(car));
+  }
   std::optional<Sounding> sounding_owed(Instant now) const;
   std::optional<uint16_t> sound(const Sounding& sounding, ByteView notice, Instant now);
   // Of any answer. If it was padded, and its relay is now the one for repairs, this gives when it was sent.

@@ -84,7 +84,8 @@ Instant SenderPath::try_due(const Peer& peer, size_t rank, Instant now) const {
   Instant due = repeat_at(tried, since + pace.first, gap_min, gap_max);
   // Jitter begins a new trouble every second. Beyond their ration, tries keep only the pace that is promised.
   if (only_betters(peer, site, now) && now < ration_due(peer)) {
-    const bool owed = is_pressing(peer, now) || (state == kFailing && peer.best == Grade::kSlow && peer.asks(now));
+    const bool owed =
+        is_pressing(peer, now) || (state == kFailing && peer.best == Grade::kSlow && peer.asks(now));
     due = std::max(due, owed ? tried + gap_max : ration_due(peer));
   }
   return site == peer.next.site && due > peer.next.due - kRepeatGap ? kNever : due;  // its round will do

@@ -390,8 +390,7 @@ void Receiver::ask(bool fresh, Instant now) {
     return !request.whole && request.doubtful == request.packets;
   };
   if (std::ranges::all_of(feedback.requests, only_doubts))
-    return send_request(
-        feedback, router_.spares_air(now) ? 0 : router_.copies_least(), now);
+    return send_request(feedback, router_.spares_air(now) ? 0 : router_.copies_least(), now);
   const RequestRouter::Heard sender{std::max(last_direct_, companions_.last_resend()), large_refused_,
                                     notices_by_cellular_ && now - last_direct_notice_ < kBlindAfter,
                                     companions_.has_helper()};

@@ -1,5 +1,4 @@
 #include "car/sending/buyer.h"
-#include "car/common/knob.h" //DBG
 
 namespace sidelink::car {
 namespace {
@@ -42,7 +41,7 @@ Asks Buyer::choose(const SentFrame& frame, const Asks& asks, Instant now) {
     const double later = ask->in_burst ? std::min(frame.dependants, 2.0) : frame.dependants;
     const double value =
         (worth(ask->since_shown) * ask->chance + later * std::sqrt(ask->chance)) * (1 - ask->radio_chance);
-    if (ask->chance < (ask->overdue() ? kChanceMin : KNOB(CMIN, kChanceMin))) {
+    if (ask->chance < kChanceMin) {
       ask->refuse(Counter::kRefusedLate, context_.counters);
       continue;
     }
@@ -121,7 +120,7 @@ double Buyer::market_price(Instant now) {
 double Buyer::price(const SentFrame& frame, const Asks& asks, Instant now) {
   const double market = market_price(now);
   if (std::ranges::any_of(asks, [](const Ask* ask) { return ask->radio_chance > 0; }))
-    return std::min(market, KNOB(PRES, kPriceBesideResends));
+    return std::min(market, kPriceBesideResends);
   if (!std::ranges::all_of(asks, &Ask::in_burst)) return market;
   // The burst has more frames to come, and the smallest never costs more than this.
   if (can_shrink_) return std::min(market, 2 * kSmallestFramePackets * leg_bytes());

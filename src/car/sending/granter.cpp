@@ -1,6 +1,4 @@
 #include "car/sending/granter.h"
-#include "car/common/knob.h" //DBG
-#include <cstdio> //DBG
 
 namespace sidelink::car {
 namespace {
@@ -79,19 +77,20 @@ size_t Granter::size_wanted(Instant capture) {
 
 // Most viewers must gain by it, so that one with a weak link does not blur the others' picture.
 double Granter::size_share() const {
-  if (!sizer_.can_shrink() || fortunes_.empty() || !KNOB(STRAIN, 1)) return 1;
+  if (!sizer_.can_shrink() || fortunes_.empty()) return 1;
   absl::InlinedVector<double, kReceiversMax> shares;
   for (const auto& [car, fortune] : fortunes_) shares.push_back(fortune.strain.share());
   std::ranges::sort(shares);
   return shares[shares.size() / 2];
 }
 
-// A receiver does not say what it has missed, so this goes by the chances that its request was given. Bursts are
-// the sizer's business. On a busy channel short messages cause the loss, and small frames only earn less.
+// A receiver does not say what it has missed, so this goes by the chances that its request was given. Bursts
+// are the sizer's business. On a busy channel short messages cause the loss, and small frames only earn less.
 void Granter::weigh_strain(const SentFrame& frame, Instant now) {
   for (const Watcher& watcher : audience_.watchers()) {
     const auto ask = std::ranges::find(frame.asks, watcher.car, &Ask::car);
-    const bool counts = ask != frame.asks.end() && burst_loss(watcher, now) < kMildLoss && !context_.air.is_busy(now);
+    const bool counts =
+        ask != frame.asks.end() && burst_loss(watcher, now) < kMildLoss && !context_.air.is_busy(now);
     fortune_of(watcher).strain.note(counts ? ask->chance_missed() : 0);
   }
 }
@@ -288,7 +287,6 @@ void Granter::decide(Instant now) {
       asks.erase(there.begin(), there.end());
     }
     for (const Ask& ask : frame.asks) {
-      if (KNOB(DBG,0) == raw(context_.id()) && (ask.refusal || ask.value > 0)) printf("D %.3f car%d f%d n%zu %s ch%.2f left%.0f hun%.2f burst%.2f rc%.2f | av%ld sp%ld rep%ld r0=%ld r1=%ld inc%.0f\n", to_seconds(now.time_since_epoch()), (int)raw(ask.car), frame.number%1000, ask.wanted.size(), ask.wanted.empty() ? "GRANT" : !ask.refusal ? "-" : *ask.refusal==Counter::kRefusedLate ? "late" : *ask.refusal==Counter::kRefusedPrice ? "price" : *ask.refusal==Counter::kRefusedBudget ? "budget" : *ask.refusal==Counter::kRefusedNoPath ? "nopath":"other", ask.chance, to_ms(frame.time_left(ask,now)), ask.hunger, ask.burst_loss, ask.radio_chance, budget_.available(now), budget_.spare(now), budget_.available_for_repairs(now), budget_.available_for_rescue(0,now), budget_.available_for_rescue(1,now), budget_.income_per_s()); //DBG
       if (ask.refusal && !ask.wanted.empty()) refusals_.note(ask.car, *ask.refusal, now);
     }
   }

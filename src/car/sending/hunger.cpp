@@ -1,5 +1,4 @@
 #include "car/sending/hunger.h"
-#include "car/common/knob.h" //DBG
 
 #include <algorithm>
 
@@ -14,6 +13,8 @@ constexpr double kMissesFull = 28;
 // It also owes one to many receivers together, of which each may have missed only a frame or two.
 constexpr double kMissesPerRescueGap = 16;
 
+constexpr double kMissesAhead = 2;  // with fewer more than another, it does not go first
+
 constexpr size_t kCheapPacketsMax = 2;
 constexpr double kChanceCounted = 0.25;
 constexpr double kHeavyLoss = 0.5;
@@ -27,12 +28,12 @@ void Hunger::note_rescue(Instant now) {
 
 // A heavy burst takes every frame, and would put its receiver before the others for seconds.
 void Hunger::note_miss(size_t packets, double chance, double burst_loss, double weight) {
-  if (packets > kCheapPacketsMax || chance < KNOB(COUNTED, kChanceCounted) || burst_loss >= kHeavyLoss) return;
+  if (packets > kCheapPacketsMax || chance < kChanceCounted || burst_loss >= kHeavyLoss) return;
   misses_ += weight;
   packets_ += weight * static_cast<double>(packets);
 }
 
-bool Hunger::is_fed(Instant now) const { return misses_ < 1 || now - rescued_at_ <= from_ms(KNOB(RGAP, to_ms(kRescueGap))); }
+bool Hunger::is_fed(Instant now) const { return misses_ < 1 || now - rescued_at_ <= kRescueGap; }
 
 // The dearer it is than those that were missed, the more must have been missed first. No cheaper one may ever
 // come: a radio with slots loses packets in twos.
@@ -40,12 +41,12 @@ double Hunger::for_repair(size_t packets, double chance, Instant now) const {
   if (is_fed(now) || packets > kCheapPacketsMax) return 0;
   const double yield = chance * std::min(packets_ / misses_ / static_cast<double>(packets), 1.0);
   const double waited = to_seconds(std::min(now - granted_at_, kRescueGap)) / to_seconds(kRescueGap);
-  const double hunger = misses_ + KNOB(WAIT, kMissesPerRescueGap) * waited;
-  return hunger * yield * yield > KNOB(MMIN, kMissesMin) ? std::min(hunger / KNOB(MFULL, kMissesFull), 1.0) : 0;
+  const double hunger = misses_ + kMissesPerRescueGap * waited;
+  return hunger * yield * yield > kMissesMin ? std::min(hunger / kMissesFull, 1.0) : 0;
 }
 
 double Hunger::packets_ahead_of(const Hunger& other, Instant now) const {
-  const bool ahead = !is_fed(now) && misses_ > other.misses_ + KNOB(AHEAD, 2);
+  const bool ahead = !is_fed(now) && misses_ > other.misses_ + kMissesAhead;
   return ahead ? packets_ / misses_ : 0;
 }
 

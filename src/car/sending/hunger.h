@@ -1,9 +1,9 @@
 // How overdue one receiver is for a rescue. It knows nothing of the budget.
 //
 // A narrow stream can pay for about one repair a second, and the market's price is then too low for any. So a
-// receiver that has gone without for long enough may have one at any price. Its hunger is the cheap frames that
-// it has missed since its last rescue, and the time since its last repair counts as more of them. The hungrier
-// it is, the poorer a chance it takes, and the deeper it reaches into the budget's reserve.
+// receiver that has gone without for long enough may have one at any price. Its hunger is the cheap frames
+// that it has missed since its last rescue, and the time since its last repair counts as more of them. The
+// hungrier it is, the poorer a chance it takes, and the deeper it reaches into the budget's reserve.
 #pragma once
 
 #include "base/time.h"

@@ -344,7 +344,8 @@ std::optional<double> Sender::strained_bytes_per_s(const ReferenceState& state, 
   const double period_s = to_seconds(context_.channel.period());
   const double usual = source_.nominal_bytes_per_s * period_s;
   const double share = granter_.size_share();
-  const double packets = std::max<double>(std::floor(share * usual / kPacketVideoBytes + 0.5), KNOB(LEAST, 4));
+  const double packets =
+      std::max<double>(std::floor(share * usual / kPacketVideoBytes + 0.5), kSmallestFramePackets);
   const double bytes = std::max(packets * kPacketVideoBytes, state.least_bytes_per_s * period_s);
   return share < 1 && bytes < usual ? std::optional(bytes / period_s) : std::nullopt;
 }
@@ -359,7 +360,9 @@ void Sender::narrow_to_fair_share(ReferenceState& state, Instant capture) {
   state.bytes_wanted = static_cast<size_t>(std::lround(*rate * to_seconds(channel.period())));
   state.small = true;
   narrowed_capture_ = capture;
-  state.cause = strained ? Narrowing::kLoss : channel.halved() ? Narrowing::kHalfRate : Narrowing::kSharedChannel;
+  state.cause = strained           ? Narrowing::kLoss
+                : channel.halved() ? Narrowing::kHalfRate
+                                   : Narrowing::kSharedChannel;
   if (strained) return;
   // What the cap adds to a squeezed frame is load too. Frames before the first are all key frames, which say
   // little of the rest.

@@ -6,8 +6,8 @@
 namespace sidelink::car {
 namespace {
 
-// One frame in five may be made worse, so that the weak receiver keeps a view and the others a sharp one. What
-// is saved up covers most bursts whole, and keeps any minute under 15 s.
+// One frame in five may be made worse, so that the weak receiver keeps a view and the others a sharp one.
+// What is saved up covers most bursts whole, and keeps any minute under 15 s.
 constexpr int kEarnedPerSpent = 5;
 constexpr Duration kSaved = 2800ms;
 
@@ -55,7 +55,8 @@ bool SofteningRation::take(Instant capture, Duration interval, Duration reserve)
 
 void SofteningRation::charge(Instant capture, Duration interval) {
   charged_.erase(charged_.begin(), charged_.lower_bound(capture - kUnaskedMax));
-  if (charged_.insert(capture).second) paid_until_ = std::max(paid_until_, capture) + kEarnedPerSpent * interval;
+  if (charged_.insert(capture).second)
+    paid_until_ = std::max(paid_until_, capture) + kEarnedPerSpent * interval;
 }
 
 void SofteningRation::note_sent(Instant capture, size_t bytes, const Coverage& coverage) {

@@ -39,7 +39,7 @@ class SofteningRation {
   Instant asked_at_ = kLongAgo;
   Instant granted_at_ = kLongAgo;  // with a charge or for free
   Instant sent_at_ = kLongAgo;
-  bool burdened_ = false;              // the frame that is being encoded
+  bool burdened_ = false;  // the frame that is being encoded
   bool burden_harms_ = false;
   bool whole_ = true;    // the last frame sent
   bool blamed_ = false;  // the present run of reduced frames began with a grant

@@ -1,16 +1,14 @@
-// How much smaller one receiver's lasting misses call for frames to be, as under scattered loss or behind a slow
-// cell. It knows nothing of bursts, or of the other receivers.
+// How much smaller one receiver's lasting misses call for frames to be, as under scattered loss or behind a
+// slow cell. It knows nothing of bursts, or of the other receivers.
 //
-// A smaller frame is damaged less often, so such misses fall nearly in proportion. The first bytes that are given
-// up hardly show, and the last cost much of the picture's sharpness. So the smaller frames are, the more misses
-// are borne. The size settles where as many are missed as are borne, and grows back when there are fewer.
-// See journal/smaller-while-it-pays.md.
+// A smaller frame is damaged less often, so such misses fall nearly in proportion. The first bytes that are
+// given up hardly show, and the last cost much of the picture's sharpness. So the smaller frames are, the
+// more misses are borne. The size settles where as many are missed as are borne, and grows back when there
+// are fewer. See journal/smaller-while-it-pays.md.
 #pragma once
 
 #include <algorithm>
 #include <cmath>
-
-#include "car/common/knob.h"
 
 namespace sidelink::car {
 
@@ -18,11 +16,11 @@ class Strain {
  public:
   // Once for each frame, with the chance that the receiver missed it.
   void note(double missed) {
-    excess_ = std::clamp(excess_ + missed - KNOB(B, kBorne) / std::sqrt(share()), 0.0, KNOB(DEAD, kExcessBorne) + KNOB(XMAX, kExcessMax));
+    excess_ = std::clamp(excess_ + missed - kBorne / std::sqrt(share()), 0.0, kExcessBorne + kExcessMax);
   }
 
   // Of the usual size.
-  double share() const { return std::exp(-KNOB(STEP, kStep) * std::max(excess_ - KNOB(DEAD, kExcessBorne), 0.0)); }
+  double share() const { return std::exp(-kStep * std::max(excess_ - kExcessBorne, 0.0)); }
 
  private:
   static constexpr double kBorne = 0.03;     // of frames, at the usual size

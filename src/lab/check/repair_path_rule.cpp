@@ -169,8 +169,8 @@ void check_after_faults(const Convoy& convoy, const RepairPath& path, const Stri
     const RescueCount count = count_rescues(path, during, findings.failover.rescues[faults], missed);
     if (count.repairable < kChancesOfOne || count.rescued > 0) return;
     findings.violate(kNoRescues, during.back().from,
-                     fmt::format("after {}, {} had no frame rescued, though {} were easy to repair ({})", faults,
-                                 convoy.name_of(path.viewing().receiver), count.repairable,
+                     fmt::format("after {}, {} had no frame rescued, though {} were easy to repair ({})",
+                                 faults, convoy.name_of(path.viewing().receiver), count.repairable,
                                  missed.causes(convoy, path.viewing())));
   };
   for (const auto& [fault, moments] : strikes) {

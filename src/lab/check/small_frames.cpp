@@ -15,8 +15,9 @@ constexpr Duration kTroubleLasts = 1s;
 // takes.
 constexpr size_t kTroubleLosesOneIn = 4;
 
-// Lasting misses call for frames of a share s of the usual size only while a receiver has lately missed more than
-// this share of its frames outside bursts, divided by the root of s. That is half of what the product aims at.
+// Lasting misses call for frames of a share s of the usual size only while a receiver has lately missed more
+// than this share of its frames outside bursts, divided by the root of s. That is half of what the product
+// aims at.
 constexpr double kLastingMissedShare = 0.015;
 constexpr Duration kLately = 10s;
 
