@@ -299,7 +299,7 @@ using KnownBugOfSoundings = ThreeViewers;
 
 TEST_F(KnownBugOfSoundings, ThreeViewersOfASlowStreamWaitForTheOneRelayThatHeals) {
   std::vector<ptrdiff_t> soon;
-  for (const uint16_t healed : {1, 3, 4}) soon.push_back(repaired_within(3s, 0.7, healed));
+  for (const uint16_t healed : {1, 3, 4}) soon.push_back(repaired_within(3s, 0.6, healed));
   known_bug([&] { EXPECT_EQ(soon, std::vector<ptrdiff_t>(soon.size(), 3)); });
 }
 

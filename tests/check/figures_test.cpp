@@ -250,10 +250,7 @@ TEST(Figures, SmallFramesAreCountedWithWhatCalledForThem) {
 TEST(Figures, LastingMissesCallForSmallerFramesOnlyInProportionAndForAWhile) {
   const auto needless = [](FrameNumber missed_every, FrameNumber small_from, uint32_t bytes) {
     Drive drive(24s - kInterval);
-    for (FrameNumber frame = missed_every; frame < 250; frame += missed_every) {
-      drive.of<DirectFrame>(frame).receptions[0].stragglers = {{0, 0, kNever}};
-      std::erase_if(drive.all<Shown>(), [&](const Shown& shown) { return shown.number == frame; });
-    }
+    for (FrameNumber frame = missed_every; frame < 250; frame += missed_every) drive.lose(frame);
     drive.resize(small_from, small_from + 9, bytes);
     return drive.judge().summary["frames"]["shrunk_without_trouble"].get<int>();
   };

@@ -1,7 +1,9 @@
 // One stream that is alone on its channel, where loss is scattered, the cell is slow, or strangers crowd the
 // air.
-#include <gmock/gmock.h>
+#include <fmt/core.h>
+#include <gtest/gtest.h>
 
+#include "lab/check/convoy.h"
 #include "sim/judged_run.h"
 
 namespace sidelink::lab::sim {
