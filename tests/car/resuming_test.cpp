@@ -295,6 +295,10 @@ TEST_F(ThreeViewers, OfASlowStreamShareTheSearchForTheOneRelayThatHeals) {
   EXPECT_EQ(repaired_within(8s, 0.8, 4), 3);
 }
 
+TEST_F(ThreeViewers, AreAllRepairedSoonThroughTheOneRelayThatHeals) {
+  for (const uint16_t healed : {1, 3, 4}) EXPECT_EQ(repaired_within(3s, 0.7, healed), 3) << healed;
+}
+
 using KnownBugOfSoundings = ThreeViewers;
 
 TEST_F(KnownBugOfSoundings, ThreeViewersOfASlowStreamWaitForTheOneRelayThatHeals) {

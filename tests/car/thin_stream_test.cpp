@@ -187,7 +187,7 @@ TEST_F(ThreeHungryReceivers, OneIsTriedAgainInTimeAfterEachOfThreeRepairsThatCom
     }
     until_rescue_max = std::max(until_rescue_max, until_rescue);
   }
-  EXPECT_LE(until_rescue_max, 9s) << "the known issue has grown";
+  EXPECT_LE(until_rescue_max, 7s) << "the known issue has grown";
   known_bug([&] { EXPECT_LE(until_rescue_max, kOwedEvery); });
 }
 

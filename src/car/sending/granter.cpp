@@ -33,7 +33,8 @@ double burst_loss(const Watcher& watcher, Instant now) {
 // A car that has restarted has another clock, so its old journeys would mislead.
 Granter::Fortune& Granter::fortune_of(const Watcher& watcher) {
   Fortune& fortune = fortunes_[watcher.car];
-  if (fortune.join_name != watcher.join_name) fortune = {watcher.join_name};
+  if (fortune.join_name != watcher.join_name)
+    fortune = {.join_name = watcher.join_name, .hunger = Hunger(watcher.welcomed)};
   return fortune;
 }
 

@@ -82,7 +82,7 @@ class Granter {
     JourneyHistory journeys;
     Instant shown;  // the capture of the last frame that it showed, as its requests tell
     uint8_t rescues = 0;
-    Hunger hunger;
+    Hunger hunger{kLongAgo};
     Strain strain;
     Instant helped_at = kLongAgo;  // when it last asked another receiver for resends
     Instant sounded_at = kLongAgo;

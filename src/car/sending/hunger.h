@@ -12,6 +12,8 @@ namespace sidelink::car {
 
 class Hunger {
  public:
+  explicit Hunger(Instant joined = kLongAgo) : rescued_at_(joined), granted_at_(joined) {}
+
   void note_rescue(Instant now);
   void note_granted(Instant now) { granted_at_ = now; }
   // `weight` is the chance that the frame is missed without a repair.
@@ -28,8 +30,8 @@ class Hunger {
 
   double misses_ = 0;
   double packets_ = 0;  // that those lacked
-  Instant rescued_at_ = kLongAgo;
-  Instant granted_at_ = kLongAgo;
+  Instant rescued_at_;
+  Instant granted_at_;
 };
 
 }  // namespace sidelink::car
