@@ -69,7 +69,7 @@ TEST(KnownBugOfSlots, CellularRescuesAThirdOfTheDamagedFrames) {
   }
 }
 
-TEST(KnownBugOfSlots, EveryReceiverOnACrowdedChannelHasRescues) {
+TEST(NrV2x, EveryReceiverOnACrowdedChannelHasRescues) {
   const Scenario scenario = scenario_from(R"(
     seed = 202
     duration_s = 40
@@ -86,7 +86,7 @@ TEST(KnownBugOfSlots, EveryReceiverOnACrowdedChannelHasRescues) {
     session_s = [6, 16]
     idle_s = [1, 5])");
   const check::Judgement judgement = judged_run(scenario, 1);
-  known_bug([&] { EXPECT_EQ(judgement.verdict.find("[failover.rescues_stopped]"), std::string::npos); });
+  EXPECT_TRUE(judgement.passed) << judgement.verdict;
 }
 
 TEST(NrV2x, ALongWindowMakesNoRequestPassForANewerOne) {
