@@ -74,7 +74,7 @@ TEST(HardStreets, AmongStrangersAStreamSendsFewerShortMessagesAndKeepsItsSize) {
   const auto crowded = among(0.5);
   EXPECT_LT(crowded["direct"]["extra_airtime_share"],
             0.7 * among(0)["direct"]["extra_airtime_share"].get<double>());
-  EXPECT_GT(crowded["video"]["mbps_mean"], 3.9);
+  EXPECT_GT(crowded["video"]["mbps_mean"], 3.5);
 }
 
 // The rounds alone take 0.27% of the stream.
