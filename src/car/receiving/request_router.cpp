@@ -70,8 +70,8 @@ void RequestRouter::note_fresh_loss(const wire::Feedback& request) {
 }
 
 bool RequestRouter::spares_air(Instant now) const {
-  if (context_.policy().direct_resend) return context_.air.is_nearly_full();
-  return context_.air.is_busy(now) && !context_.channel.is_crowded(now);
+  if (context_.policy().direct_resend && context_.air.is_nearly_full()) return true;
+  return context_.air.is_busy(now) && !expects_resend() && !context_.channel.is_crowded(now);
 }
 
 int RequestRouter::copies_least() const { return detector_.overtaken_share() > kOvertakenOften ? 2 : 1; }

@@ -35,6 +35,7 @@ class MissedChances {
     std::map<std::string_view, int> counts;
     for (const Frame* frame : frames_) ++counts[cause_of_miss(convoy, viewing, *frame)];
     std::vector<std::string> words;
+    words.reserve(counts.size());
     for (const auto& [cause, count] : counts) words.push_back(fmt::format("{} {}", count, cause));
     return fmt::to_string(fmt::join(words, ", "));
   }
