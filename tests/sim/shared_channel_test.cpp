@@ -36,7 +36,7 @@ TEST(SharedChannel, SixStreamsTakeTurnsAndEvenShares) {
 TEST(SharedChannel, ALoneStreamsReceiversDoNotSpoilItsFrames) {
   const auto video_loss = [](const std::string& keys) {
     const Scenario scenario =
-        channel_of(1, 15, "direct.fade_loss = 0.02\ndirect.reorder_share = 0.02\n" + keys);
+        channel_of(1, 15, "video.adaptive = false\ndirect.fade_loss = 0.02\ndirect.reorder_share = 0.02\n" + keys);
     return judged_run(scenario).summary["direct"]["video_loss"].get<double>();
   };
   EXPECT_LT(video_loss(""), 0.025);

@@ -90,6 +90,10 @@ double AirGauge::room() const { return measured_for_ > 0us ? limit() - std::max(
 
 bool AirGauge::is_busy(Instant now) const { return foreign_load(now) > kBusyForeignLoad; }
 
+bool AirGauge::has_room() const {
+  return room() > 0 && (in_company_ || !is_nearly_full());
+}
+
 bool AirGauge::is_nearly_full() const { return usual_load_ > kNearlyFull * limit(); }
 
 double AirGauge::packets_per_s() const {

@@ -34,7 +34,8 @@ class AirGauge {
   std::optional<double> foreign_load(Instant now) const;
   bool is_busy(Instant now) const;  // with so much else that each short message costs frames
   bool is_nearly_full() const;
-  bool has_room() const { return room() > 0; }
+  // For resends. A lone stream gains more by keeping quiet than by the last of the room.
+  bool has_room() const;
 
   double packets_per_s() const;  // full ones, that a ration pays for in the long run
 

@@ -57,7 +57,7 @@ class Resender {
   // Resends that cannot mend all the usual losses mostly add to them, so there must be room for all of
   // them. Other streams' resends take the same room, so beside those there must be as much again.
   bool has_room(Instant now) const {
-    return context_.policy().direct_resend &&
+    return context_.policy().direct_resend && context_.air.has_room() &&
            context_.air.packets_per_s() > (context_.channel.is_crowded(now) ? 2 : 1) * need_per_s_;
   }
 

@@ -70,8 +70,9 @@ void RequestRouter::note_fresh_loss(const wire::Feedback& request) {
 }
 
 bool RequestRouter::spares_air(Instant now) const {
-  if (context_.policy().direct_resend && context_.air.is_nearly_full()) return true;
-  return context_.air.is_busy(now) && !expects_resend() && !context_.channel.is_crowded(now);
+  const AirGauge& air = context_.air;
+  if (context_.channel.is_crowded(now)) return context_.policy().direct_resend && air.is_nearly_full();
+  return air.is_nearly_full() || (air.is_busy(now) && !expects_resend());
 }
 
 int RequestRouter::copies_least() const { return detector_.overtaken_share() > kOvertakenOften ? 2 : 1; }
