@@ -15,6 +15,7 @@ constexpr size_t kPacketWrapBytes = 12 + wire::kPacketHeaderBytes + wire::kTagBy
 constexpr size_t kPiecesMost = 10;  // of one frame. A small frame has no more than packets
 constexpr Duration kBeaconPeriod = 100ms;
 constexpr int kReservationsForVideo = 3;  // a radio holds four, and beacons take one
+constexpr int kUsesLostMax = 3;           // of one reservation, in a row
 constexpr double kSizeChangeBorne = 0.2;
 constexpr Duration kPeriodChangeBorne = 1ms;
 
@@ -74,7 +75,21 @@ void SlotPlan::review(Duration period, double frame_bytes, bool in_company) {
   }
   if (std::abs(bytes - static_cast<double>(reservation_.bytes)) > kSizeChangeBorne * bytes ||
       std::chrono::abs(period - reservation_.period) > kPeriodChangeBorne)
-    reservation_ = {period, static_cast<size_t>(bytes)};
+    reservation_ = {period, static_cast<size_t>(bytes), reservation_.renewals};
+}
+
+void SlotPlan::note_lost(FrameNumber frame) {
+  const int32_t later = wire::ahead(frame, newest_lost_);
+  if (later <= 0 && lost_ != 0) return;
+  lost_ = (later > 0 && later < 64 ? lost_ << later : 0) | 1;
+  newest_lost_ = frame;
+  // Any other reservation drifts out of a collision by itself.
+  if (reservation_.period <= frame_period_ + kPeriodChangeBorne) return;
+  uint64_t uses = 0;
+  for (int use = 0; use < kUsesLostMax; ++use) uses |= uint64_t{1} << use * kReservationsForVideo;
+  if ((lost_ & uses) != uses) return;
+  lost_ = 0;
+  ++reservation_.renewals;
 }
 
 RadioFit SlotPlan::fit() const {

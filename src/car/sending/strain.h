@@ -16,7 +16,8 @@ class Strain {
  public:
   // Once for each frame, with the chance that the receiver missed it.
   void note(double missed) {
-    excess_ = std::clamp(excess_ + missed - kBorne / std::sqrt(std::sqrt(share())), 0.0, kExcessBorne + kExcessMax);
+    excess_ =
+        std::clamp(excess_ + missed - kBorne / std::sqrt(std::sqrt(share())), 0.0, kExcessBorne + kExcessMax);
   }
 
   // Of the usual size.

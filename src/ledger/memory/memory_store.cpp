@@ -82,7 +82,14 @@ Page MemoryStore::page_of(const Listing& listing) const {
 
 Page MemoryStore::list(const Listing& listing) const {
   Page page = page_of(listing);
-  live_->add_to(page, listing, std::bind_front(&MemoryStore::page_of, this));
+  live_->add_to(page, listing, [&](std::span<const RowKey> keys) {
+    std::vector<Row> rows;
+    for (const RowKey& key : keys) {
+      if (const auto found = disk_.totals.find(key); found != disk_.totals.end())
+        rows.push_back(found->second);
+    }
+    return rows;
+  });
   sweeper_.describe(listing.range.first.shard(), page);
   return page;
 }
@@ -98,11 +105,13 @@ StoreOutcome MemoryStore::perform(const StoreJob& job) {
   ++disk_.commits;
   if (job.kind == StoreJob::Kind::kRemember && job.generation.value_or(generation_) == generation_)
     disk_.membership = job.membership;
+  if (job.kind == StoreJob::Kind::kSave) live_->add(job.rows, true);
   for (const Row& row : job.rows) {
-    merge(disk_.totals.try_emplace(row.key, Row{row.key}).first->second, row);
+    Row& stored = disk_.totals.try_emplace(row.key, Row{row.key}).first->second;
+    merge(stored, row);
+    if (stored != row || job.kind != StoreJob::Kind::kSave) live_->note_changed_in_tables({&stored, 1});
     sweeper_.note_written(row.key);
   }
-  if (job.kind == StoreJob::Kind::kSave) live_->add(job.rows, true);
   for (Row row : job.outbox) {
     const auto kept = disk_.outbox.find(row.key);
     const bool larger_there = kept != disk_.outbox.end() && merge(row, kept->second);

@@ -71,7 +71,8 @@ struct ListRequest {
   uint64_t id = 0;
   KeyRange range;  // within one shard
   Level level = Level::kDay;
-  uint8_t pieces = 1;  // the most datagrams that the reply may have
+  uint8_t pieces = 1;            // the most datagrams that the reply may have
+  Duration live_for = kLiveFor;  // as a listing's, in whole seconds
 };
 
 // What the sender has seen of one shard.
@@ -95,7 +96,7 @@ struct ListReply {
 
 // Epochs that the receiver seems to lack.
 struct News {
-  static constexpr size_t kEpochsMax = 16;
+  static constexpr size_t kEpochsMax = 9;  // of the largest, in one message
   std::vector<std::pair<Shard, Epoch>> epochs;
 };
 
