@@ -42,7 +42,9 @@ void AirGauge::note_reading(double busy_share, Instant now) {
   // What was only counted may have been far too little.
   const Duration decoded = std::exchange(decoded_, 0us);
   if (!has_readings(now)) {
-    measured_for_ = read_for_ = 0us;
+    read_for_ = 0us;
+    measured_for_ = kSlot;
+    load_ = usual_load_ = busy_share / kSensedShare;
   } else if (const Duration span = now - read_at_; span > 0us && !deaf_) {
     read_for_ += span;
     const double foreign = busy_share - to_ms(decoded) / to_ms(span);
@@ -91,6 +93,8 @@ double AirGauge::room() const { return measured_for_ > 0us ? limit() - std::max(
 bool AirGauge::is_busy(Instant now) const { return foreign_load(now) > kBusyForeignLoad; }
 
 bool AirGauge::has_room() const {
+  // A count stands in only once a radio that reads the load would have done so.
+  if (read_at_ == kLongAgo && measured_for_ < 2 * kSlot && !in_company_) return false;
   return room() > 0 && (in_company_ || std::min(load_, usual_load_) <= kNearlyFull * share_);
 }
 
