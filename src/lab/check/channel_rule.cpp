@@ -22,12 +22,14 @@ constexpr Duration kSkipsOnFor = 2s;   // a stream is slow to take up its full r
 constexpr Duration kComparedFor = 2s;  // a stream that was on the air for less has no rate to compare
 
 void check_waits(const Convoy& convoy, const Stream& stream, Findings& findings) {
+  // A wait is judged by the second that follows it. The last second of a run stands in for what has none.
+  const Instant last_judged = Instant{convoy.run().duration} - 1s;
   for (const Frame& frame : stream.frames) {
     const Claimed* claim = convoy.channel().claim_at(stream.sender, frame.capture());
     // A claim outlives its stream when the camera stops, until the next stream is offered.
     if (frame.sent != nullptr || claim == nullptr || claim->standing != Standing::kWaiting ||
         claim->at < stream.frames.front().capture() ||
-        convoy.channel().was_full(stream.sender, frame.capture()) ||
+        convoy.channel().was_full(stream.sender, std::min(frame.capture(), last_judged)) ||
         convoy.halt_of(stream.sender, claim->at, frame.deadline()) != nullptr)
       continue;
     return findings.violate(
