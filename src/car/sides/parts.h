@@ -23,8 +23,9 @@ struct Outbound {
   std::optional<Sender> sender;
   uint64_t stream_bytes_counted = 0;
   Instant radio_dead_since = kNever;
-  FrameNumber first_number = 0;  // the source's, of the frame that is 0 on the wire
-  bool renumbers = false;        // the next frame is to be that one
+  Instant softening_paid_until = kLongAgo;  // as the last stream left its ration
+  FrameNumber first_number = 0;             // the source's, of the frame that is 0 on the wire
+  bool renumbers = false;                   // the next frame is to be that one
 
   void count_stream_bytes(Instant now);
   void end_stream(Instant now);
