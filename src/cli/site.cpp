@@ -17,6 +17,7 @@ struct Options {
   std::vector<uint16_t> neighbours;
   std::string domain;
   std::string metro;
+  std::string name;
   int days = 0;
 };
 
@@ -48,13 +49,16 @@ Result<> add(FleetFolder& folder, const Options& options) {
     return fail("--domain {}", named.error().message);
   if (const Result<> named = wire::check_domain_name(options.metro); !named)
     return fail("--metro {}", named.error().message);
+  if (const Result<> named = wire::check_site_name(options.name); !named)
+    return fail("--name {}", named.error().message);
   const wire::Site site{.id = SiteId{number},
                         .address = *address,
                         .position = *position,
                         .query = *address,
                         .domain = options.domain,
                         .metro = options.metro,
-                        .host = host};
+                        .host = host,
+                        .name = options.name};
   return add_site(folder, site, options.neighbours, options.days);
 }
 
@@ -117,6 +121,7 @@ Action define(CLI::App& app) {
       ->delimiter(',');
   app.add_option("--domain", options->domain, "Its failure domain, such as its power feed");
   app.add_option("--metro", options->metro, "Its metro")->needs("--address");
+  app.add_option("--name", options->name, "What people call it")->needs("--address");
   add_fleet_option(app, options->folder);
   add_days_option(app, options->days);
   return [options] { return run(*options); };

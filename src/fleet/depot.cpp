@@ -288,6 +288,11 @@ bool asks_only_for_records(std::string_view request) {
   return verb == Verb::kStampsInUse || verb == Verb::kRecords;
 }
 
+bool asks_only_for_settings(std::string_view request) {
+  ByteReader in(bytes_of(request));
+  return in.get<Verb>() == Verb::kRead && in.get<Part>() == Part::kSettings;
+}
+
 bool ends_a_delivery(std::string_view request) {
   return ByteReader(bytes_of(request)).get<Verb>() == Verb::kIsSaved;
 }

@@ -67,6 +67,7 @@ class Depot {
 
 bool asks_only_for_records(
     std::string_view request);  // or for the stamps that say whether there are new ones
+bool asks_only_for_settings(std::string_view request);
 bool ends_a_delivery(std::string_view request);
 
 // Takes the records of a relay that we have dialled. An earlier fleet key's revocations count only if that

@@ -9,7 +9,8 @@ namespace {
 
 constexpr size_t kTextBytesInItem = 200;
 
-// None if release 0.7.0 or an earlier one made the edition.
+}  // namespace
+
 std::optional<std::string> text_in(const Edition& edition) {
   std::optional<std::string> text;
   for (const Chunk& chunk : edition.chunks) {
@@ -22,8 +23,6 @@ std::optional<std::string> text_in(const Edition& edition) {
   }
   return text;
 }
-
-}  // namespace
 
 Edition settings_edition(const SettingsPlan& plan, uint32_t version, WallTime date,
                          const wire::SigningKeys& keys, const wire::Credential* signer) {

@@ -14,6 +14,8 @@ inline constexpr std::string_view kNoSettings = "# Every car goes by its own con
 Edition settings_edition(const SettingsPlan& plan, uint32_t version, WallTime date,
                          const wire::SigningKeys& keys, const wire::Credential* signer = nullptr);
 
+std::optional<std::string> text_in(const Edition& edition);  // none if 0.7.0 or an earlier release made it
+
 struct SettingsAtRelays {
   std::optional<Edition> newest;  // of those that hold
   WallTime date_max{};

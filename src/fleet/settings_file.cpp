@@ -3,17 +3,21 @@
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
-#include <set>
+#include <cmath>
+#include <queue>
 
 #include "base/file.h"
+#include "base/hash.h"
 #include "base/number.h"
+#include "base/random.h"
 #include "base/toml_table.h"
-#include "fleet/amounts.h"
 
 namespace sidelink::fleet {
 namespace {
 
 constexpr size_t kRangesShownMax = 5;
+constexpr uint64_t kDrawnFromMax = 10'000'000;
+constexpr size_t kDrawnMax = 100'000;
 
 constexpr std::string_view kCarLimit = "car_limit";
 constexpr std::string_view kTotalLimit = "total_limit";
@@ -72,6 +76,34 @@ std::vector<wire::CarRange> joined(std::vector<wire::CarRange> cars) {
     apart.back().last = std::max(apart.back().last, each.last);
   }
   return apart;
+}
+
+// The lot of a car depends only on its number and the group's name. So a larger percentage keeps the cars of
+// a smaller one, and two trials get different cars.
+std::vector<wire::CarRange> draw_cars(const TomlTable& group, const std::string& name,
+                                      const std::vector<wire::CarRange>& cars) {
+  const double percent = group.number("percent", 100, 0.001, 100);
+  if (percent == 100) return cars;
+  uint64_t count = 0;
+  for (const auto& [first, last] : cars) count += uint64_t{last} - first + 1;
+  const auto wanted = static_cast<size_t>(std::ceil(static_cast<double>(count) * percent / 100 - 1e-6));
+  if (count > kDrawnFromMax || wanted > kDrawnMax) {
+    group.reject("percent", fmt::format("draws at most {} cars from at most {}; this would be {} from {}",
+                                        kDrawnMax, kDrawnFromMax, wanted, count));
+    return {};
+  }
+  const uint64_t seed = content_hash(bytes_of(name));
+  std::priority_queue<std::pair<uint64_t, uint32_t>> lowest;
+  for (const auto& [first, last] : cars) {
+    for (uint64_t car = first; car <= last; ++car) {
+      const std::pair lot(mix(seed + car), static_cast<uint32_t>(car));
+      if (lowest.size() < wanted || lot < lowest.top()) lowest.push(lot);
+      if (lowest.size() > wanted) lowest.pop();
+    }
+  }
+  std::vector<wire::CarRange> drawn;
+  for (; !lowest.empty(); lowest.pop()) drawn.push_back({lowest.top().second, lowest.top().second});
+  return joined(std::move(drawn));
 }
 
 std::string_view key_of(wire::Setting setting) {
@@ -177,7 +209,7 @@ Result<SettingsPlan> parse_settings(std::string_view text, const std::filesystem
   const Result<TomlTable> file = TomlTable::parse(text, name_of_file);
   if (!file) return fail(file.error());
   const std::optional<Amount> price = read_amount(*file, kPrice, parse_price);
-  SettingsPlan plan{.text = std::string(text)};
+  SettingsPlan plan{.text = std::string(text), .price_per_gb = price};
   Runs runs;
   // The fleet is the group without a name.
   const auto lay_group = [&](const TomlTable& group, const std::string& name,
@@ -187,18 +219,17 @@ Result<SettingsPlan> parse_settings(std::string_view text, const std::filesystem
       if (name.size() > wire::Pool::kNameBytesMax)
         group.reject("name", fmt::format("a group with a {} needs a name of at most {} bytes", kTotalLimit,
                                          wire::Pool::kNameBytesMax));
-      plan.pools[name] = {limit, joined(cars)};
+      plan.pools[name] = {limit, cars};
       values[wire::Setting::kPooled] = 1;
     }
     runs.lay(group, name.empty() ? 0 : 1, "the group " + toml_quoted(name), cars, values);
   };
   lay_group(*file, "", {{0, UINT32_MAX}});
-  std::set<std::string> names;
   for (const TomlTable& group : file->tables("groups")) {
     const std::string name = group.text("name", TomlTable::kRequired);
-    if (!names.insert(name).second) group.reject("name", "another group has this name");
+    if (plan.groups.contains(name)) group.reject("name", "another group has this name");
     if (name.empty()) group.reject("name", "a group needs a name");
-    lay_group(group, name, read_cars(group));
+    lay_group(group, name, plan.groups[name] = draw_cars(group, name, joined(read_cars(group))));
   }
   for (const TomlTable& car : file->tables("cars")) {
     const auto id = static_cast<uint32_t>(car.integer("id", TomlTable::kRequired, 0, UINT32_MAX));

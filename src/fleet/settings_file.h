@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "fleet/amounts.h"
 #include "wire/slips.h"
 
 namespace sidelink::fleet {
@@ -16,7 +17,9 @@ struct SettingsPlan {
 
   Sets sets;
   wire::Pools pools;
-  std::string text;  // of the file
+  std::string text;                                             // of the file
+  std::map<std::string, std::vector<wire::CarRange>> groups{};  // each ascending, and apart
+  std::optional<Amount> price_per_gb{};
 };
 
 Result<SettingsPlan> load_settings(const std::filesystem::path& path);

@@ -91,6 +91,9 @@ wire::Site read_site(RowReader& row) {
   site.query = row.has("query") ? row.address("query", query_host) : site.address_for_relays();
   site.domain = row.domain("domain");
   site.metro = row.domain("metro");
+  if (row.has("name")) site.name = row.text("name");
+  if (const Result<> named = wire::check_site_name(site.name); !named)
+    row.reject("name", named.error().message);
   if (row.has("weight")) site.weight = row.number("weight", "a number", 0, wire::kWeightMax);
   return site;
 }

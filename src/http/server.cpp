@@ -12,6 +12,7 @@
 #include <boost/beast/ssl.hpp>
 #include <list>
 #include <optional>
+#include <regex>
 #include <thread>
 
 namespace sidelink::http {
@@ -156,7 +157,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
                     local_,
                     tls_ ? SSL_get0_peer_certificate(tls_->native_handle()) : nullptr,
                     time_unread(),
-                    std::string(target.substr(path_size))};
+                    std::string(target.substr(path_size)),
+                    std::string(message[beast::http::field::authorization])};
     asio::post(shared_.answering, [self = shared_from_this(), request = std::move(request), head,
                                    keep_alive = message.keep_alive(),
                                    work = asio::make_work_guard(shared_.network)]() mutable {
@@ -180,6 +182,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     response_->set(beast::http::field::content_type, response.type);
     // Another site could otherwise frame a page of ours, and have its buttons clicked unseen.
     response_->set(beast::http::field::x_frame_options, "DENY");
+    for (const auto& [name, value] : response.headers) response_->set(name, value);
     response_->keep_alive(keep_alive);
     response_->prepare_payload();
     if (head) response_->body().clear();
@@ -324,5 +327,24 @@ Server::~Server() {
 }
 
 Address Server::address() const { return state_->address; }
+
+Duration Server::cpu_time() const {
+  const auto time_of = [](std::jthread& thread) {
+    clockid_t clock{};
+    timespec time{};
+    if (pthread_getcpuclockid(thread.native_handle(), &clock) == 0) clock_gettime(clock, &time);
+    return std::chrono::duration_cast<Duration>(time.tv_sec * 1s + time.tv_nsec * 1ns);
+  };
+  Duration sum = time_of(state_->network_thread);
+  for (std::jthread& thread : state_->answering_threads) sum += time_of(thread);
+  return sum;
+}
+
+bool is_local(const Request& request) {
+  // A car in a library may outlive the static objects.
+  static const auto& loopback_host = *new std::regex(R"((localhost|127(\.\d+){3}|\[::1\])(:\d+)?)");
+  return is_loopback(request.peer) && request.host.size() < 64 &&
+         std::regex_match(request.host, loopback_host);
+}
 
 }  // namespace sidelink::http

@@ -8,6 +8,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/address.h"
 #include "base/result.h"
@@ -30,13 +31,18 @@ struct Request {
   const X509* certificate = nullptr;  // the client's
   Duration waited{};                  // unread in the socket, as while this process was paused
   std::string query;                  // with its question mark
+  std::string authorization{};
 };
 
 struct Response {
   int status = 200;
   std::string body;
   std::string type = "application/json";
+  std::vector<std::pair<std::string, std::string>> headers{};
 };
+
+// From this machine, and for a name of it. A page of another site can have its own name lead to 127.0.0.1.
+bool is_local(const Request& request);
 
 class Server {
  public:
@@ -57,6 +63,7 @@ class Server {
   ~Server();
 
   Address address() const;
+  Duration cpu_time() const;  // of all its threads
 
  private:
   struct State;

@@ -157,15 +157,20 @@ std::chrono::seconds Accounts::clock_error(Instant now) const {
 void Accounts::note_session_ended(uint32_t id) { opened_.erase(id); }
 
 void Accounts::count_video(Video& known, const Video& reported) {
-  const auto follow = [&](uint64_t Video::*total, Counter counter) {
+  const auto follow = [&](uint64_t Video::*total, auto... counters) {
     if (reported.*total <= known.*total) return;
-    context_.counters.add(counter, reported.*total - std::exchange(known.*total, reported.*total));
+    const uint64_t more = reported.*total - std::exchange(known.*total, reported.*total);
+    (context_.counters.add(counters, more), ...);
   };
   follow(&Video::due, Counter::kFramesDue);
   follow(&Video::shown, Counter::kFramesShown);
   follow(&Video::rescued, Counter::kFramesRescued);
-  for (const auto cause : {&Video::missed_repairs_off, &Video::missed_camera, &Video::missed_full_channel})
-    follow(cause, Counter::kFramesMissedElsewhere);
+  follow(&Video::missed_cap, Counter::kMissedCap);
+  follow(&Video::missed_slow_cell, Counter::kMissedSlowCell);
+  follow(&Video::missed_no_relay, Counter::kMissedNoRelay);
+  follow(&Video::missed_full_channel, Counter::kMissedFullChannel, Counter::kFramesMissedElsewhere);
+  follow(&Video::missed_camera, Counter::kMissedCamera, Counter::kFramesMissedElsewhere);
+  follow(&Video::missed_repairs_off, Counter::kMissedRepairsOff, Counter::kFramesMissedElsewhere);
   follow(&Video::stream_bytes, Counter::kStreamBytes);
 }
 

@@ -30,6 +30,12 @@
   X(kFramesShown, "frames_shown", "Frames that they showed") \
   X(kFramesRescued, "frames_rescued", "Frames that they showed only thanks to a repair") \
   X(kFramesMissedElsewhere, "frames_missed_elsewhere", "Frames that they missed with repairs off, or for the camera or a full channel") \
+  X(kMissedCap, "frames_missed_cap", "Frames that they missed because the cap was spent") \
+  X(kMissedSlowCell, "frames_missed_slow_cell", "Frames that they missed because repairs were, or would have been, late") \
+  X(kMissedNoRelay, "frames_missed_no_relay", "Frames that they missed for want of a working relay") \
+  X(kMissedFullChannel, "frames_missed_full_channel", "Frames that they missed because the radio could not carry the stream") \
+  X(kMissedCamera, "frames_missed_camera", "Frames that they missed because of the sender's camera") \
+  X(kMissedRepairsOff, "frames_missed_repairs_off", "Frames that they missed with repairs off") \
   X(kLastStreamsLost, "last_streams_lost", "Streams that fell silent with no last report, as all other cars did") \
   X(kLastCarsLeft, "last_cars_left", "Cars that made their last report as all other cars fell silent") \
   X(kCarClocksWrong, "car_clocks_wrong", "Reports from a car whose wall clock is wrong") \

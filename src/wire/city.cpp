@@ -35,6 +35,13 @@ bool City::places_evenly() const {
          std::ranges::any_of(sites, [](const Site& site) { return !site.metro.empty() || site.weight != 1; });
 }
 
+Result<> check_site_name(std::string_view name) {
+  constexpr size_t kLengthMax = 100;
+  if (is_toml_text(name) && name.size() <= kLengthMax && std::ranges::none_of(name, absl::ascii_iscntrl))
+    return {};
+  return fail("must be one line of at most {} bytes of UTF-8", kLengthMax);
+}
+
 Result<> check_domain_name(std::string_view name) {
   constexpr size_t kLengthMax = 64;
   const auto plain = [](unsigned char letter) {

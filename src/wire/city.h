@@ -36,6 +36,7 @@ struct Site {
   // server.
   std::string host{};
   std::string backhaul_host{};
+  std::string name{};  // for people
 
   const Address& address_for_relays() const { return backhaul ? *backhaul : address; }
   friend bool operator==(const Site&, const Site&) = default;
@@ -60,6 +61,7 @@ struct City {
   bool places_evenly() const;
 };
 
+Result<> check_site_name(std::string_view name);  // any line of up to 100 bytes of UTF-8
 // Up to 64 bytes of UTF-8, as a place would be called; or empty.
 Result<> check_domain_name(std::string_view name);
 

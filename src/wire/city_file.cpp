@@ -88,6 +88,8 @@ Site read_site(const TomlTable& table) {
   if (table.has("latitude") || table.has("longitude"))
     site.position = {table.number("latitude", 0, -90, 90), table.number("longitude", 0, -180, 180)};
   site.domain = read_domain(table, "domain");
+  site.name = table.text("name", "");
+  if (const Result<> named = check_site_name(site.name); !named) table.reject("name", named.error().message);
   site.metro = read_domain(table, "metro");
   site.weight = table.number("weight", 1, 0, kWeightMax);
   site.serves_cars = table.boolean("serves_cars", true);
@@ -129,6 +131,7 @@ std::string format_options(const Site& site) {
                                    {"backhaul_host", site.backhaul_host}}) {
     if (!value.empty()) text += fmt::format("{} = \"{}\"\n", key, value);
   }
+  if (!site.name.empty()) text += fmt::format("name = {}\n", toml_quoted(site.name));
   if (site.weight != 1) text += fmt::format("weight = {}\n", site.weight);
   return site.serves_cars ? text : text + "serves_cars = false\n";
 }

@@ -37,8 +37,11 @@ struct ReportEntry {
 };
 inline constexpr size_t kReportEntriesMax = 16;
 
-// Names the video of the streams that a car has had to count together, and its time outside any.
+// Names the video of the streams that a car has had to count together, and undated time outside any.
 inline constexpr StreamId kManyStreams = make_stream_id(Day{}, UINT64_MAX);
+// Other time outside any stream is kept apart for each hour of the UTC day.
+constexpr StreamId no_stream_in(int64_t hour) { return StreamId{raw(kManyStreams) - 24 + hour}; }
+constexpr bool is_no_stream(StreamId stream) { return on_day(stream, Day{}) >= no_stream_in(0); }
 
 using ReportNumber = uint16_t;
 inline constexpr ReportNumber kReportNumbers = 0x8000;  // relays of 0.5.0 refuse a higher one

@@ -113,5 +113,22 @@ TEST_F(ViewTime, WithNobodyAheadIsKeptApart) {
   EXPECT_NEAR(seconds(video_of(kNear).nobody_ahead), 25, 0.11);
 }
 
+TEST_F(ViewTime, SaysInWhichMinuteItWas) {
+  begin();
+  trip->car(kNear).note_nobody_ahead(true, trip->clock(trip->machine(kNear)));
+  trip->run(25s);
+  end_view(kNear);
+  const Video video = video_of(kNear);
+  const WallTime now = trip->wall;
+  const auto minute = static_cast<double>((now - day_of(now)) / 1min + 1);
+  EXPECT_NEAR(static_cast<double>(video.view_minutes) / static_cast<double>(view_time_of(video)), minute, 1);
+  const auto is_of_the_hour = [&](const LedgerEntry& entry) {
+    return same_stream(entry.key.stream, wire::no_stream_in((now - day_of(now)) / 1h)) &&
+           entry.video.nobody_ahead > 0;
+  };
+  trip->run(10s);
+  EXPECT_TRUE(std::ranges::any_of(trip->car(kNear).held_entries(), is_of_the_hour));
+}
+
 }  // namespace
 }  // namespace sidelink::test

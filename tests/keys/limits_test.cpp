@@ -2,6 +2,7 @@
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>
 
+#include <set>
 #include <thread>
 
 #include "fleet/month_totals.h"
@@ -34,6 +35,35 @@ struct LimitsFile : testing::Test {
   SeededEntropy entropy{1};
   wire::Fleet fleet{entropy};
 };
+
+std::set<uint32_t> drawn(const std::string& name, const std::string& cars, double percent) {
+  const auto text = fmt::format("[[groups]]\nname = '{}'\ncars = [{}]\npercent = {}", name, cars, percent);
+  const SettingsPlan plan = parse_settings(text, "s.toml").value();
+  std::set<uint32_t> all;
+  for (const auto& [first, last] : plan.groups.at(name)) {
+    for (uint32_t car = first; car <= last; ++car) all.insert(car);
+  }
+  return all;
+}
+
+TEST_F(LimitsFile, ATrialHasItsShareOfTheCarsFromAllOverAndKeepsThemAsItGrows) {
+  const std::set<uint32_t> one = drawn("trial", "'1-40000'", 1);
+  ASSERT_EQ(one.size(), 400);
+  EXPECT_NEAR(std::distance(one.begin(), one.lower_bound(20'000)), 200, 40);
+  EXPECT_TRUE(std::ranges::includes(drawn("trial", "'1-40000'", 10), one));
+  EXPECT_FALSE(std::ranges::includes(drawn("other", "'1-40000'", 10), one));
+  EXPECT_EQ(drawn("trial", "'1-5'", 1).size(), 1);
+
+  const wire::Slips slips =
+      at_relay("[[groups]]\nname = 'trial'\ncars = ['1-40000']\npercent = 1\nresend = true");
+  for (uint32_t car = 1; car <= 40'000; ++car)
+    ASSERT_EQ(slips.value_of(CarId{car}, kResend).has_value(), one.contains(car)) << car;
+  for (const char* bad : {"percent = 0", "percent = 101", "percent = '1%'", "percent = 50"})
+    EXPECT_THAT(parse_settings(fmt::format("[[groups]]\nname = 'a'\ncars = ['1-4000000']\n{}", bad), "s.toml")
+                    .error()
+                    .message,
+                HasSubstr("percent"));
+}
 
 TEST_F(LimitsFile, TakesBytesOrMoneyForEachCarOrForAllTogether) {
   const wire::Slips slips = at_relay(

@@ -42,14 +42,11 @@ uint64_t sum_of(const auto& totals) {
   return sum;
 }
 
-uint64_t times_of(const Video& video) {
-  uint64_t sum = 0;
-  for (const auto count : kViewTimes) sum += video.*count;
-  return sum;
-}
+uint64_t times_of(const Video& video) { return view_time_of(video) + video.view_minutes; }
 
 Video without_times(Video video) {
   for (const auto count : kViewTimes) video.*count = 0;
+  video.view_minutes = 0;
   return video;
 }
 
@@ -204,7 +201,12 @@ std::optional<wire::ReportEntry> UsageLog::unsaved_video(StreamId stream) const 
   return found == totals_.end() ? std::nullopt : std::optional(entry_of(found->first, found->second));
 }
 
-void UsageLog::file_video(StreamId stream, const Video& video) {
+void UsageLog::file_video(StreamId stream, Video video) {
+  const WallTime time = context_.calendar.agreed().value_or(context_.wall);
+  if (day_of(time) == today()) {
+    video.view_minutes = view_time_of(video) * ((time - today()) / 1min + 1);
+    if (stream == wire::kManyStreams) stream = wire::no_stream_in((time - today()) / 1h);
+  }
   const EntryKey key = video_key_of(stream);
   const bool own_leg = totals_.size() < kTotalsWithVideoMax || find(key) != nullptr;
   add({.key = own_leg ? key : key_of(on_day(wire::kManyStreams, today()), key.site), .video = video});

@@ -107,7 +107,7 @@ class UsageLog {
   void note_saved(const wire::Reply& reply);
   void add(const LedgerEntry& entry);
   void file(const LedgerEntry& entry);
-  void file_video(StreamId stream, const Video& video);
+  void file_video(StreamId stream, Video video);
   void file_waiting_video();
   EntryKey key_of(StreamId stream_on_day, SiteId site) const;
   EntryKey video_key_of(StreamId stream) const;

@@ -84,6 +84,7 @@ struct QueryServer::State {
     const auto credential = credential_in(request.certificate);
     if (credential && request.path == kDeliveryPath &&
         (may_deliver(*credential, request.certificate) ||
+         (options.is_for_readers && options.is_for_readers(request.body) && may_ask(*credential)) ||
          (may_catch_up(*credential) && options.is_public(request.body)))) {
       Result<std::string> reply = options.deliver(*credential, request.body);
       if (!reply) return refuse(kBadRequest, reply.error().message);
@@ -192,6 +193,8 @@ QueryServer::QueryServer(std::unique_ptr<State> state) : state_(std::move(state)
 QueryServer::~QueryServer() = default;
 
 uint16_t QueryServer::port() const { return state_->server->address().port; }
+
+Duration QueryServer::cpu_time() const { return state_->server->cpu_time(); }
 
 void QueryServer::set_trust(const wire::Trust& trust) {
   const std::scoped_lock lock(state_->mutex);

@@ -24,12 +24,14 @@ class QueryServer {
     std::function<bool(std::string_view)> is_public{};
     // Brings the trust up to date before an operator or a reader is judged, or refuses the request; optional.
     std::function<Result<>(bool for_write_off)> catch_up{};
+    std::function<bool(std::string_view)> is_for_readers{};  // which requests to `deliver`; optional
   };
 
   static Result<std::unique_ptr<QueryServer>> start(Options options);
   ~QueryServer();
 
   uint16_t port() const;
+  Duration cpu_time() const;  // of its threads
   // From any thread. A revocation stops the next request, on open connections too.
   void set_trust(const wire::Trust& trust);
   void set_identity(const wire::Identity& identity);

@@ -4,6 +4,8 @@
 #include <net/if.h>
 #include <spdlog/spdlog.h>
 
+#include <numeric>
+
 #include "base/quota.h"
 #include "base/version.h"
 #include "fleet/city_history.h"
@@ -255,7 +257,8 @@ Result<> RelayService::start_servers() {
                                                     : deliveries_->answer(giver, request);
            },
        .is_public = fleet::asks_only_for_records,
-       .catch_up = std::bind_front(&Deliveries::catch_up, &*deliveries_)});
+       .catch_up = std::bind_front(&Deliveries::catch_up, &*deliveries_),
+       .is_for_readers = fleet::asks_only_for_settings});
   if (!queries) return blame(config_.member.file, "query_listen", queries.error());
   queries_ = std::move(*queries);
   files_.start();
@@ -467,6 +470,7 @@ RelayService::Sample RelayService::sample() const {
 
 Instant RelayService::keep_sample() {
   samples_[0] = std::exchange(samples_[1], sample());
+  recent_.note(samples_[1].at, process_->traffic().counters);
   return samples_[1].at + kSampleEvery;
 }
 
@@ -604,7 +608,13 @@ RelayStatus RelayService::status() const {
           .datagrams_per_s = static_cast<double>(now.datagrams - before.datagrams) / seconds,
           .cpu_share = to_seconds(busiest) / seconds,
           .hold_ms_p99 = to_ms(now.hold.since(before.hold).quantile(0.99)),
-          .resident_bytes = resident_bytes()};
+          .resident_bytes = resident_bytes(),
+          .recent = recent_.at(now.at, process_->traffic().counters),
+          .admitted_share = load.open_share,
+          .cores_busy = to_seconds(std::reduce(now.work.begin(), now.work.end()) -
+                                   std::reduce(before.work.begin(), before.work.end())) /
+                        seconds,
+          .query_cpu_s = queries_ ? to_seconds(queries_->cpu_time()) : 0};
 }
 
 Metrics RelayService::metrics() const {

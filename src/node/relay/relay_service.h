@@ -13,6 +13,7 @@
 #include "node/relay/folder_mark.h"
 #include "node/relay/ledger_alarms.h"
 #include "node/relay/month_reader.h"
+#include "node/relay/recent_counts.h"
 #include "node/relay/relay_config.h"
 #include "node/relay/relay_process.h"
 #include "node/relay/relay_status.h"
@@ -98,6 +99,7 @@ class RelayService {
   std::unique_ptr<ledger::Store> store_;
   std::unique_ptr<RelayProcess> process_;
   std::array<Sample, 2> samples_;  // the older first
+  RecentCounts recent_;
   ClockMonitor clock_monitor_;
   std::map<std::string, VersionMonitor> version_monitors_;  // one for each relay, and one for all cars
   Task sampler_;

@@ -32,6 +32,19 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MonthReport::Limit, name, limit,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MonthReport, age_s, began_s, ends_s, spent, limits,
                                                 cars_near_limit, cars_at_limit, cars_heading_past)
 
+// What a relay's counters have done of late.
+struct Recent {
+  double span_s = 0;
+  std::map<std::string, uint64_t> growth;  // by the counters' names
+  // When its cars last all fell silent, how many streams were cut short, and how many cars said goodbye.
+  double silence_age_s = 0;
+  uint64_t streams_lost = 0;
+  uint64_t cars_left = 0;
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Recent, span_s, growth, silence_age_s, streams_lost,
+                                                cars_left)
+
 // Missing keys take their defaults, so that releases can differ.
 struct RelayStatus {
   std::string trouble;  // why it is not ready; empty if it is
@@ -71,13 +84,20 @@ struct RelayStatus {
   double cpu_share = 0;
   double hold_ms_p99 = 0;
   uint64_t resident_bytes = 0;
+  Recent recent;
+  double admitted_share = 1;  // of streams, by its fullest thread
+  double cores_busy = 0;      // with cars and the ledger, over the last few seconds
+  double query_cpu_s = 0;     // of the threads that answer queries, since it started
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
-    RelayStatus, trouble, version, cars_by_version, cars_expiring, city_version, city_digest, city_records,
-    reload_error, uptime_s, time_s, cars, streams, peers, peers_reachable, shards, shards_caught_up,
-    entries_waiting, moving, disk_failing, file_damaged, shards_without_majority, cars_counted, missing,
-    past_cover, shards_stranded, twins, datagrams_per_s, cpu_share, hold_ms_p99, resident_bytes,
-    cars_by_settings, settings_rank, editions, has_limits, month, car_twins)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RelayStatus, trouble, version, cars_by_version, cars_expiring,
+                                                city_version, city_digest, city_records, reload_error,
+                                                uptime_s, time_s, cars, streams, peers, peers_reachable,
+                                                shards, shards_caught_up, entries_waiting, moving,
+                                                disk_failing, file_damaged, shards_without_majority,
+                                                cars_counted, missing, past_cover, shards_stranded, twins,
+                                                datagrams_per_s, cpu_share, hold_ms_p99, resident_bytes,
+                                                cars_by_settings, settings_rank, editions, has_limits, month,
+                                                car_twins, recent, admitted_share, cores_busy, query_cpu_s)
 
 }  // namespace sidelink::node

@@ -12,13 +12,6 @@ constexpr size_t kPathBytesMax = 256;  // matching a pattern takes stack for eac
 
 using Routes = std::vector<std::pair<std::regex, Route>>;
 
-bool is_local(const http::Request& request) {
-  // A car in a library may outlive the static objects.
-  static const auto& loopback_host = *new std::regex(R"((localhost|127(\.\d+){3}|\[::1\])(:\d+)?)");
-  return is_loopback(request.peer) && request.host.size() < 64 &&
-         std::regex_match(request.host, loopback_host);
-}
-
 std::string_view name_of(Method method) {
   return std::array{"GET", "PUT", "DELETE"}.at(static_cast<size_t>(method));
 }
