@@ -16,7 +16,7 @@ include(cmake/CompilerCache.cmake)
 include(cmake/Targets.cmake)
 
 # Each layer may depend only on those before it.
-foreach(layer base http wire car relay ledger fleet media node gstreamer cli lab)
+foreach(layer base http wire car relay ledger fleet media node console gstreamer cli lab)
   add_subdirectory(src/${layer})
 endforeach()
 

@@ -12,6 +12,7 @@ target_link_libraries(sidelink PRIVATE
   sidelink_main
   sidelink_car_node
   sidelink_relay_node
+  sidelink_console
   sidelink_wire
   sidelink_fleet
   sidelink_ledger_billing

@@ -5,14 +5,13 @@
 
 #include "cli/command.h"
 #include "cli/operator_files.h"
-#include "cli/relay_reports.h"
+#include "cli/relay_troubles.h"
 #include "cli/sureness.h"
+#include "console/diagnosis.h"
 #include "fleet/amounts.h"
-#include "fleet/publishing.h"
 #include "ledger/billing/sheet.h"
 #include "ledger/query/read.h"
 #include "node/service/clock_monitor.h"
-#include "wire/city_file.h"
 
 namespace sidelink::cli {
 namespace {
@@ -25,85 +24,6 @@ struct Options {
   std::string format = "table";
   double timeout_s = 3;
 };
-
-// Empty if it has the operator's.
-std::string how_city_differs(const node::RelayStatus& status, const wire::City& city,
-                             const std::string& digest) {
-  if (status.city_digest == digest) return {};
-  if (status.city_digest.empty()) return "it runs a release before 0.5.0, which is refused; upgrade it";
-  const char* how = "it has a different city file of the same version";
-  if (status.city_version < city.version) how = "it has an older city file";
-  if (status.city_version > city.version || status.city_records > city.trust.revocation_version())
-    how = "it has a newer city file than yours; copy that back before you change anything";
-  return status.reload_error.empty() ? how
-                                     : fmt::format("{}, and refused a reload: {}", how, status.reload_error);
-}
-
-// For each part but the city, which is judged by the one in use: its highest version, and the digests that
-// editions of that version have.
-using NewestEditions = std::map<std::string, std::pair<uint32_t, std::set<uint64_t>>>;
-
-// The fleet's folder counts too, since the relays may all have lost what it applied.
-NewestEditions newest_editions(const std::vector<RelayReport>& reports, const wire::City& city,
-                               const std::filesystem::path& folder) {
-  NewestEditions newest;
-  const auto note = [&](const std::string& part, uint32_t version, uint64_t digest) {
-    auto& known = newest[part];
-    if (version > known.first) known = {version, {}};
-    if (version == known.first) known.second.insert(digest);
-  };
-  for (const RelayReport& report : reports) {
-    if (!report.status) continue;
-    for (const auto& [part, stamp] : report.status->editions) note(part, stamp.first, stamp.second);
-  }
-  for (const fleet::Part part : fleet::kParts) {
-    const auto last = fleet::last_applied(folder, part).value_or(nullptr);
-    if (last && last->head.root == city.trust.root().key)
-      note(std::string(name_of(part)), last->head.stamp.version, last->head.stamp.digest);
-  }
-  newest.erase("city");
-  return newest;
-}
-
-std::string how_editions_differ(const node::RelayStatus& status, const NewestEditions& newest) {
-  for (const auto& [part, stamp] : status.editions) {
-    const auto found = newest.find(part);
-    if (found == newest.end()) continue;
-    if (stamp.first < found->second.first)
-      return fmt::format("it lacks version {} of the {}; `sidelink apply` delivers it, or says why not",
-                         found->second.first, part);
-    if (found->second.second.size() > 1)
-      return fmt::format(
-          "two folders have each made a version {} of the {}; run `sidelink apply --overwrite` in the right "
-          "one",
-          stamp.first, part);
-  }
-  return {};
-}
-
-// Troubles that a relay cannot see for itself.
-void add_troubles(std::vector<RelayReport>& reports, const wire::City& city,
-                  const std::filesystem::path& folder) {
-  std::map<uint16_t, std::string> twins;
-  for (const RelayReport& report : reports) {
-    if (report.status) twins.insert(report.status->twins.begin(), report.status->twins.end());
-  }
-  const std::string digest = fmt::format("{:016x}", wire::digest_of(city));
-  const auto newest = newest_editions(reports, city, folder);
-  for (RelayReport& report : reports) {
-    const auto twin = twins.find(raw(report.site));
-    if (twin != twins.end() && !report.status) report.status = fail("{}; {}", report.reason(), twin->second);
-    if (!report.status) continue;
-    std::string& trouble = report.status->trouble;
-    if (twin != twins.end()) trouble = twin->second;
-    if (trouble.empty()) trouble = how_city_differs(*report.status, city, digest);
-    if (trouble.empty()) trouble = how_editions_differ(*report.status, newest);
-    if (trouble.empty() && report.status->shards_without_majority > 0)
-      trouble = fmt::format("it reaches too few other relays to save entries of {} of its shards",
-                            report.status->shards_without_majority);
-    if (trouble.empty() && report.status->moving) trouble = "shards are still moving to it or from it";
-  }
-}
 
 void print_advice(const std::vector<RelayReport>& reports, const wire::City& city) {
   std::set<uint16_t> missing;
@@ -198,13 +118,7 @@ void print_cars(const std::vector<RelayReport>& reports) {
 
 // By the relay that has read it last.
 void print_month(const std::vector<RelayReport>& reports) {
-  const node::MonthReport* month = nullptr;
-  const auto rank = [](const node::MonthReport& each) { return std::pair(each.began_s == 0, each.age_s); };
-  for (const RelayReport& report : reports) {
-    if (report.status && report.status->has_limits &&
-        (month == nullptr || rank(report.status->month) < rank(*month)))
-      month = &report.status->month;
-  }
+  const node::MonthReport* month = console::newest_month(console::statuses_of(reports));
   if (month == nullptr) return;
   if (month->began_s == 0) return fmt::print("No relay has yet read this month's spending.\n");
   const auto bytes = [](int64_t count) { return fleet::text_of_bytes(static_cast<double>(count)); };
@@ -293,6 +207,13 @@ bool print_doubts(const Result<Verdict>& verdict, std::FILE* out) {
   return !verdict->recorded.endless;
 }
 
+// Relays that no car can reach are all ready. Says whether cars do reach them, as far as that can be known.
+bool print_cut(const std::vector<RelayReport>& reports, std::FILE* out) {
+  const std::optional<console::Finding> cut = console::find_cut(console::statuses_of(reports));
+  if (cut) fmt::print(out, "{} {}\n", cut->what, cut->advice);
+  return !cut;
+}
+
 Result<int> run(const Options& options) {
   const Result<node::MemberFiles> member = load_operator(options.city, options.identity);
   if (!member) return fail(member.error());
@@ -303,9 +224,10 @@ Result<int> run(const Options& options) {
   add_troubles(reports, *city, std::filesystem::path(options.city).parent_path());
   (options.format == "json" ? print_json : print_table)(reports);
   if (options.format != "json") print_advice(reports, *city);
-  const bool sound =
-      print_doubts(judge_the_ledger(options, *member, reports), options.format == "json" ? stderr : stdout);
-  return sound && std::ranges::all_of(reports, &RelayReport::ready) ? kExitOk : kExitFailed;
+  std::FILE* remarks = options.format == "json" ? stderr : stdout;
+  const bool reached = print_cut(reports, remarks);
+  const bool sound = print_doubts(judge_the_ledger(options, *member, reports), remarks);
+  return reached && sound && std::ranges::all_of(reports, &RelayReport::ready) ? kExitOk : kExitFailed;
 }
 
 Action define(CLI::App& app) {

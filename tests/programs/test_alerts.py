@@ -100,17 +100,17 @@ class Alerts(NamespaceTest):
         self.await_page("RepairsRescueNothing")
         self.drop_cellular()
         self.await_page("RepairsCutOff", SESSION_LASTS_S if SPEED > 1 else 0)
+        self.assertIn("Cellular seems to be cut", self.sidelink("status", expect=1))
         time.sleep(minutes(2))
         self.assertIn("RepairsCutOff", self.firing())
         self.shell(self.hub, "nft delete table inet cut")
         until("it is over", lambda: "RepairsCutOff" not in self.firing())
+        self.sidelink("status")
 
     def test_a_limit_warns_and_neither_its_stop_nor_a_quiet_night_pages(self) -> None:
         (self.folder / "settings.toml").write_text('total_limit = "1 MB"\n')
         self.sidelink("apply")
-        for _ in range(2):  # it spends about 6 kB a second
-            self.sender.await_more("cellular_bytes_total", 100_000)
-        self.await_page("LimitReached", 60)
+        self.await_page("LimitReached", 90)  # each car spends about 6 kB a second
         self.assert_no_page_for(minutes(3.5))
         for panel in json.loads((CONFIG / "grafana.json").read_text())["panels"]:
             for expression in (target["expr"] for target in panel.get("targets", [])):
@@ -124,6 +124,7 @@ class Alerts(NamespaceTest):
         self.viewer.stop()
         self.assert_no_page_for(SESSION_LASTS_S + minutes(2))
         self.assertTrue(self.query("sum(sidelink_relay_cars) == 0"))
+        self.sidelink("status")
 
     def test_two_cars_with_one_key_page(self) -> None:
         (self.folder / "car-3.key").write_text((self.folder / "car-2.key").read_text())

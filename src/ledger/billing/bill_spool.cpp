@@ -15,18 +15,6 @@ constexpr size_t kBlockBytes = 16 << 10;
 
 auto order_of(const BillLine& line) { return std::tuple(line.car, line.day, line.stream, line.site); }
 
-// It has no name, so it goes however the process ends.
-Result<Descriptor> temporary_file() {
-  std::error_code error;
-  const std::filesystem::path folder = std::filesystem::temp_directory_path(error);
-  if (error) return fail("a bill this long needs a temporary file, and TMPDIR names no folder");
-  std::string name = folder / "sidelink-bill-XXXXXX";
-  Descriptor file(mkostemp(name.data(), O_CLOEXEC));
-  if (!file) return fail("{}: cannot make a temporary file there: {}", folder.string(), last_error());
-  unlink(name.c_str());
-  return file;
-}
-
 Result<> append(const Descriptor& file, ByteView bytes) {
   while (!bytes.empty()) {
     const ssize_t written = write(file.get(), bytes.data(), bytes.size());
@@ -38,6 +26,17 @@ Result<> append(const Descriptor& file, ByteView bytes) {
 }
 
 }  // namespace
+
+Result<Descriptor> temporary_file() {
+  std::error_code error;
+  const std::filesystem::path folder = std::filesystem::temp_directory_path(error);
+  if (error) return fail("a bill this long needs a temporary file, and TMPDIR names no folder");
+  std::string name = folder / "sidelink-bill-XXXXXX";
+  Descriptor file(mkostemp(name.data(), O_CLOEXEC));
+  if (!file) return fail("{}: cannot make a temporary file there: {}", folder.string(), last_error());
+  unlink(name.c_str());
+  return file;
+}
 
 class BillSpool::RunReader {
  public:

@@ -11,6 +11,8 @@ namespace sidelink::ledger {
 
 using LineVisitor = std::function<Result<>(const BillLine&)>;
 
+Result<Descriptor> temporary_file();  // it has no name, so it goes however the process ends
+
 class BillSpool {
  public:
   static constexpr size_t kRunLines = 50'000;

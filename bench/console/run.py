@@ -1,0 +1,125 @@
+#!/usr/bin/env python3
+"""Times `sidelink console` on real relays under load, and measures what it costs them.
+
+Run it under `unshare --net`, after `make benchmarks`. It exits 1 if the console's bill is not the ledger's.
+"""
+
+import argparse
+import json
+import re
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+from contextlib import closing
+from pathlib import Path
+from typing import Any
+from urllib.error import URLError
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "ledger"))
+from far_fleet import FarFleet  # noqa: E402
+
+BUILD = Path(__file__).resolve().parents[2] / "build/release"
+SETTINGS = """price_per_gb = "2.50 EUR"
+[[groups]]
+name = "trial"
+cars = ["1-400000"]
+percent = 1
+resend = true
+"""
+PAGES = ("sites", "month", "cars?order=dearest", "cars?order=worst", "cars?order=dearest&group=trial",
+         "cars?release=unknown", "cars?limit=5000", "cars/17", "splits?by=group", "splits?by=site")
+
+
+def get(path: str) -> Any:
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://127.0.0.1:9750{path}") as page:
+        body = json.load(page)
+    return get(body["next"]) if "reading" in body else body
+
+
+def timed(path: str) -> float:
+    began = time.monotonic()
+    get(path)
+    return time.monotonic() - began
+
+
+def await_reading(after: str = "") -> Any:
+    while True:
+        try:
+            if (month := get("/v1/month"))["as_of"] > after:
+                return month
+        except URLError:
+            pass
+        time.sleep(0.2)
+
+
+def cpu_s(fleet: FarFleet) -> tuple[float, float]:
+    """The relays' whole CPU time, and that of the threads which answer queries."""
+    fields = [Path(f"/proc/{each.pid}/stat").read_text().rsplit(")")[1].split() for each in fleet.relays.values()]
+    return sum(int(each[11]) + int(each[12]) for each in fields) / 100, fleet.usage()["ledger-query"] / 1e9
+
+
+def measure(fleet: FarFleet, console: "subprocess.Popen[bytes]", seconds: float) -> None:
+    began, before = time.monotonic(), cpu_s(fleet)
+    month = await_reading()
+    print(f"first reading of {month['cars']} cars: {time.monotonic() - began:.1f} s, and"
+          f" {cpu_s(fleet)[1] - before[1]:.2f} CPU-s of queries; as of {month['as_of']}, the next at",
+          month["next_reading"], flush=True)
+    for page in PAGES:
+        times = [timed(f"/v1/{page}") for _ in range(9)]
+        print(f"{page:<36} {1e3 * statistics.median(times):6.0f} ms, at worst {1e3 * max(times):.0f}", flush=True)
+    began, before = time.monotonic(), cpu_s(fleet)
+    while time.monotonic() < began + seconds:  # as an open page does
+        get("/v1/sites"), get("/v1/month"), time.sleep(5)
+    whole, queries = (after - earlier for after, earlier in zip(cpu_s(fleet), before))
+    print(f"in {seconds:.0f} s, queries took {queries:.2f} of the relays' {whole:.1f} CPU-s: {queries / whole:.2%}")
+    print(f"one car's hours: {timed('/v1/cars/17/hours'):.2f} s")
+    status = Path(f"/proc/{console.pid}/status").read_text()
+    print(f"the console's peak memory: {int(re.findall(r'VmHWM:.* ([0-9]+) kB', status)[0]) / 1e3:.0f} MB")
+
+
+def bill_is_right(fleet: FarFleet) -> bool:
+    began, page, lines, paged = time.monotonic(), {"next": "/v1/bill?by=car&limit=5000"}, 0, 0
+    while page["next"]:
+        page = get(page["next"])
+        rows: Any = page["rows"]
+        lines, paged = lines + len(rows), paged + sum(row["bytes"] for row in rows)
+    print(f"a bill of {lines} lines, in pages: {time.monotonic() - began:.1f} s", flush=True)
+    command = [str(fleet.program), "ledger", "--by=month", "--format=json", f"--from={page['from']}"]
+    return bool(json.loads(subprocess.check_output(command, cwd=fleet.folder))["total"]["bytes"] == paged)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--days", type=Path, help="a backup that `ledger_days` wrote, to begin with")
+    parser.add_argument("--sites", type=int, default=3)
+    parser.add_argument("--cars", type=int, default=4000, help="in streams at each site")
+    parser.add_argument("--seconds", type=float, default=300)
+    parser.add_argument("--tools", type=Path, default=BUILD)
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory() as folder, closing(FarFleet(
+            Path(folder) / "fleet", options.tools / "sidelink", options.tools, options.sites, 3, "", [])) as fleet:
+        if options.days:
+            fleet.restore(options.days.resolve())
+        for site in range(options.sites):
+            fleet.start(site)
+        (fleet.folder / "settings.toml").write_text(SETTINGS)
+        for words in ("enrol reader 1", "status", "apply"):
+            while subprocess.run([fleet.program, *words.split()], cwd=fleet.folder, capture_output=True).returncode:
+                time.sleep(1)
+        if options.cars:
+            fleet.drive(range(options.sites), options.cars, options.seconds + 60)
+        with subprocess.Popen([fleet.program, "console"], cwd=fleet.folder) as console:
+            try:
+                measure(fleet, console, options.seconds)
+                fleet.await_cars()
+                time.sleep(5)
+                return 0 if bill_is_right(fleet) else 1
+            finally:
+                console.terminate()
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,104 @@
+#include "console/bills.h"
+
+#include "base/file.h"
+#include "base/random.h"
+#include "ledger/billing/bill_spool.h"
+#include "ledger/billing/sliced_bill.h"
+
+namespace sidelink::console {
+namespace {
+
+using ledger::BillLine;
+
+constexpr uint64_t kBlockLines = 1000;
+constexpr std::chrono::seconds kSharedFor = 10s;
+constexpr std::chrono::seconds kHeldFor = 15min;  // after its last use
+
+}  // namespace
+
+Result<HeldBill> HeldBill::read(const Sources& sources, ledger::Filter filter,
+                                const ledger::Grouping& grouping) {
+  filter.lines_max = kBillLinesMax;
+  std::optional<ledger::BillSpool> spool;
+  const Result<std::string> warning = sources.read_ledger(filter, [&](const OpenLedger& ledger) {
+    spool.emplace(grouping);
+    const auto keep = [&](const std::vector<BillLine>& lines) { return spool->add(lines); };
+    return read_bill_in_slices(ledger.layout, ledger.filter, grouping, ledger.ask, keep, ledger.threads);
+  });
+  if (!warning) return fail(warning.error());
+  Result<Descriptor> file = ledger::temporary_file();
+  if (!file) return fail(file.error());
+  HeldBill bill;
+  bill.file_ = std::move(*file);
+  bill.warning_ = *warning;
+  bill.total_ = spool.value().total();
+  Bytes block;
+  const auto flush = [&]() -> Result<> {
+    if (!write_all(bill.file_.get(), std::string(block.begin(), block.end())))
+      return fail("cannot write the bill's temporary file: {}; TMPDIR names its folder", last_error());
+    bill.blocks_.push_back(bill.blocks_.back() + std::ssize(std::exchange(block, {})));
+    return {};
+  };
+  const auto keep = [&](const BillLine& line) {
+    ByteWriter out(block);
+    put_line(out, line);
+    return ++bill.size_ % kBlockLines == 0 ? flush() : Result<>();
+  };
+  return spool->for_each(keep).and_then(flush).map([&] { return std::move(bill); });
+}
+
+Result<std::vector<BillLine>> HeldBill::lines(uint64_t first, uint64_t count) const {
+  std::vector<BillLine> lines;
+  if (first >= size_) return lines;
+  const uint64_t end = first + std::min(count, size_ - first);
+  const off_t offset = blocks_.at(first / kBlockLines);
+  Bytes bytes(blocks_.at((end - 1) / kBlockLines + 1) - offset);
+  if (pread(file_.get(), bytes.data(), bytes.size(), offset) != std::ssize(bytes))
+    return fail("cannot read the bill's temporary file: {}", last_error());
+  ByteReader in(bytes);
+  for (uint64_t at = first - first % kBlockLines; at < end; ++at) {
+    const BillLine line = ledger::get_line(in);
+    if (at >= first) lines.push_back(line);
+  }
+  return lines;
+}
+
+Bills::Bills(const Sources& sources) : sources_(sources), next_id_(SystemEntropy().next()) {}
+
+void Bills::forget_old(WallTime now) {
+  std::ranges::stable_sort(held_, {}, &Held::used);
+  size_t count = held_.size();
+  std::erase_if(held_, [&](const Held& each) {
+    const bool goes = each.job.await(0s) && (count > kHeldMax || now - each.used > kHeldFor);
+    count -= goes ? 1 : 0;
+    return goes;
+  });
+}
+
+std::optional<Bills::Job> Bills::begin(Job job) {
+  const std::scoped_lock lock(mutex_);
+  forget_old(job.as_of);
+  size_t reading = 0;
+  for (const auto& [other, used] : held_) {
+    const bool is_read = other.await(0s);
+    if (other.question == job.question &&
+        (!is_read || std::chrono::abs(job.as_of - other.as_of) < kSharedFor))
+      return other;
+    reading += !is_read && other.filter.car.has_value() == job.filter.car.has_value() ? 1 : 0;
+  }
+  if (reading >= kReadingMax) return {};
+  job.id = next_id_++;
+  job.bill = std::async(std::launch::async, HeldBill::read, std::cref(sources_), job.filter, job.grouping);
+  held_.push_back({job, job.as_of});
+  return job;
+}
+
+std::optional<Bills::Job> Bills::find(uint64_t id, WallTime now) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = std::ranges::find(held_, id, [](const Held& each) { return each.job.id; });
+  if (found == held_.end()) return {};
+  found->used = now;
+  return found->job;
+}
+
+}  // namespace sidelink::console

@@ -1,0 +1,1 @@
+sidelink_tests(console sidelink_console)
