@@ -27,7 +27,7 @@ SETTINGS = """price_per_gb = "2.50 EUR"
 name = "trial"
 cars = ["1-400000"]
 percent = 1
-resend = true
+budget_percent = 4
 """
 PAGES = ("sites", "month", "cars?order=dearest", "cars?order=worst", "cars?order=dearest&group=trial",
          "cars?release=unknown", "cars?limit=5000", "cars/17", "splits?by=group", "splits?by=site")

@@ -24,7 +24,12 @@ struct Cursor {
   uint64_t line = 0;
 };
 
-std::string text_of(const Cursor& cursor) { return fmt::format("{:x}.{}", cursor.bill, cursor.line); }
+// It names the days too, since the default ones change at midnight.
+std::string next_of(const Asked& asked, const Bills::Job& job, uint64_t line) {
+  return asked.path + asked.query.with({{"from", ledger::to_string(job.filter.day_first)},
+                                        {"to", ledger::to_string(job.filter.day_last)},
+                                        {"cursor", fmt::format("{:x}.{}", job.id, line)}});
+}
 
 std::optional<Cursor> read_cursor(Query& query) {
   const std::optional<std::string> text = query.text("cursor");
@@ -50,24 +55,26 @@ using Page = std::function<Answer(const Bills::Job&, const HeldBill&, uint64_t f
 
 // Begins that bill, or finds the one that the cursor names, and gives a page of it once it has been read.
 Answer with_bill(const Asked& asked, const ledger::Filter& filter, const ledger::Grouping& by,
-                 const Page& page) {
+                 const Page& page, bool by_sender = false) {
   const std::optional<Cursor> cursor = read_cursor(asked.query);
   if (const Result<> read = asked.query.finish(); !read) return bad_request(read.error());
-  const std::string question =
-      fmt::format("{} {} {} {} {}{}{}{}{}", ledger::to_string(filter.day_first),
-                  ledger::to_string(filter.day_last), filter.car ? int64_t{raw(*filter.car)} : -1,
-                  filter.site ? raw(*filter.site) : -1, by.car, by.stream, by.site, by.day, by.month);
-  const std::optional<Bills::Job> job =
-      cursor ? asked.bills.find(cursor->bill, asked.picture.now)
-             : asked.bills.begin(
-                   {.question = question, .filter = filter, .grouping = by, .as_of = asked.picture.now});
+  const std::string question = fmt::format(
+      "{} {} {} {} {}{}{}{}{}{}", ledger::to_string(filter.day_first), ledger::to_string(filter.day_last),
+      filter.car ? int64_t{raw(*filter.car)} : -1, filter.site ? raw(*filter.site) : -1, by.car, by.stream,
+      by.site, by.day, by.month, by_sender);
+  const std::optional<Bills::Job> job = cursor ? asked.bills.find(cursor->bill, asked.picture.now)
+                                               : asked.bills.begin({.question = question,
+                                                                    .filter = filter,
+                                                                    .grouping = by,
+                                                                    .by_sender = by_sender,
+                                                                    .as_of = asked.picture.now});
+  if (job && job->question != question) return refusal(400, "cursor: is that of another question");
   if (!job && cursor) return refusal(410, "that bill is no longer held; ask again without the cursor");
   if (!job)
     return refusal(
         429, fmt::format("{} such bills are being read already; ask again shortly", Bills::kReadingMax));
   const uint64_t line = cursor ? cursor->line : 0;
-  if (!job->await(kPatience))
-    return Json{{"reading", true}, {"next", asked.next(text_of(Cursor{job->id, line}))}};
+  if (!job->await(kPatience)) return Json{{"reading", true}, {"next", next_of(asked, *job, line)}};
   const Result<HeldBill>& bill = job->bill.get();
   if (!bill) return refusal(503, bill.error().message);
   return page(*job, *bill, line).map([&](const Json& body) {
@@ -81,12 +88,12 @@ Json json_of(const Timeline& timeline, const Picture& picture) {
   Json hours = Json::array();
   for (const auto& [hour, sum] : timeline.hours)
     hours.push_back(
-        joined({{"hour", console::text_of(hour)}, {"shared_out", sum.shared_out}}, video_figures(sum.video)));
+        joined({{"hour", text_of(hour)}, {"shared_out", sum.shared_out}}, video_figures(sum.video)));
   Json views = Json::array();
   for (const Timeline::View& view : timeline.views)
     views.push_back(
-        joined({{"began", console::text_of(view.began)},
-                {"ended", console::text_of(view.ended)},
+        joined({{"began", text_of(view.began)},
+                {"ended", text_of(view.ended)},
                 {"site", view.site == kNoSite ? Json() : Json(raw(view.site))},
                 {"site_name", name_of_site(picture, view.site)},
                 {"stream", view.stream ? Json(fmt::format("s{:016x}", raw(*view.stream))) : Json()}},
@@ -121,11 +128,39 @@ Answer answer_bill(const Asked& asked) {
     }
     const uint64_t end = first + lines->size();
     return Json{{"count", bill.size()},
-                {"next", end < bill.size() ? Json(asked.next(text_of(Cursor{job.id, end}))) : Json()},
+                {"first", next_of(asked, job, 0)},
+                {"next", end < bill.size() ? Json(next_of(asked, job, end)) : Json()},
                 {"total", row_of(bill.total(), frame.total)},
                 {"rows", std::move(rows)}};
   };
   return with_bill(asked, filter, read_grouping(query), page);
+}
+
+Answer answer_senders(const Asked& asked) {
+  const Month& month = asked.month();
+  const bool by_group = asked.query.choice("by", {"group", "release"}) == "group";
+  const Day today = day_of(asked.picture.now);
+  const ledger::Period period = asked.query.period({today, today});
+  const auto page = [&](const Bills::Job&, const HeldBill& bill, uint64_t) -> Answer {
+    std::map<std::string, Members> members = by_group ? month.groups : month.releases;
+    std::map<std::string, Usage> sums;
+    for (uint64_t first = 0; first < bill.size(); first += kRowsMax) {
+      const Result<std::vector<BillLine>> lines = bill.lines(first, kRowsMax);
+      if (!lines) return refusal(500, lines.error().message);
+      for (const BillLine& line : *lines) {
+        for (const std::string& name :
+             by_group ? month.settings->groups_of(line.car) : std::vector{month.release_of(line.car)})
+          sums[name] += usage_of(line);
+      }
+    }
+    for (const auto& [name, sum] : sums) members.try_emplace(name);
+    const Usage whole = usage_of(bill.total());
+    Json rows = Json::array();
+    for (const auto& [name, cars] : members) rows.push_back(split_row(month, name, &cars, sums[name], whole));
+    return Json{{"total", split_row(month, {}, &month.fleet, whole, whole)}, {"rows", std::move(rows)}};
+  };
+  return with_bill(asked, {.day_first = period.first, .day_last = period.last}, {.site = false, .day = false},
+                   page, true);
 }
 
 Answer answer_hours(const Asked& asked) {
@@ -134,9 +169,7 @@ Answer answer_hours(const Asked& asked) {
   if (period.last - period.first >= kTimelineMax)
     asked.query.reject("from", fmt::format("at most {} days can be asked for at once", kTimelineMax.count()));
   const ledger::Filter filter{.day_first = period.first, .day_last = period.last, .car = CarId{asked.number}};
-  return with_bill(asked, filter, {}, [&](const Bills::Job& job, const HeldBill& bill, uint64_t) -> Answer {
-    if (job.filter.car != filter.car || !job.grouping.stream)
-      return refusal(400, "cursor: is another bill's");
+  return with_bill(asked, filter, {}, [&](const Bills::Job&, const HeldBill& bill, uint64_t) -> Answer {
     const Result<std::vector<BillLine>> lines = bill.lines(0, bill.size());
     if (!lines) return refusal(500, lines.error().message);
     return json_of(timeline_of(*lines), asked.picture);

@@ -80,7 +80,9 @@ Answer answer_cars(const Asked& asked) {
   for (const auto& [score, car] : std::span(places.begin(), end))
     rows.push_back(row_of(month, CarId{car}, cars.at(CarId{car})));
   const Json next =
-      end == places.end() ? Json() : Json(asked.next(fmt::format("{}.{}", end[-1].first, end[-1].second)));
+      end == places.end()
+          ? Json()
+          : Json(asked.path + query.with({{"cursor", fmt::format("{}.{}", end[-1].first, end[-1].second)}}));
   return joined(sureness_of_month(asked.picture).json(),
                 {{"count", count}, {"next", next}, {"rows", std::move(rows)}});
 }

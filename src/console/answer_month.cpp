@@ -34,7 +34,8 @@ Json spending_of(const Month& month, const std::string& group, const node::Month
   for (size_t i = 0; at_relays != nullptr && i < at_relays->limits.size(); ++i) {
     if (at_relays->limits[i].name == "group " + group) spent = std::max(spent, at_relays->limits[i].spent);
   }
-  const Forecast forecast = forecast_of(daily, month.period, month.as_of);
+  const Forecast forecast = forecast_of(daily, month.period, month.as_of,
+                                        month.bytes_per_s.contains(group) ? month.bytes_per_s.at(group) : 0);
   const auto ahead = [&](double bytes) { return std::max<int64_t>(std::llround(bytes), spent); };
   const auto pool = month.settings->plan.pools.find(group);
   const auto limit =
@@ -57,18 +58,17 @@ Json spending_of(const Month& month, const std::string& group, const node::Month
           {"limit_reached_on", reached_on}};
 }
 
-Json split_row(const Month& month, const Json& name, const Members* members, const Daily& daily,
-               const ledger::Period& period) {
+}  // namespace
+
+Json split_row(const Month& month, const Json& name, const Members* members, const Usage& usage,
+               const Usage& all) {
   const std::optional<double> price = month.settings->price_per_gb();
-  const Usage usage = sum_of(daily, period);
   const Json head{{"name", name},
                   {"cars", members ? Json(members->cars) : Json()},
                   {"cars_with_settings", members ? Json(members->with_settings) : Json()}};
   return joined(joined(head, usage_figures(usage, price)),
-                {{"others", usage_figures(without(sum_of(month.tally.fleet, period), usage), price)}});
+                {{"others", usage_figures(without(all, usage), price)}});
 }
-
-}  // namespace
 
 Sureness sureness_of_ledger(WallTime as_of, const std::string& warning) {
   Sureness sureness{as_of};
@@ -132,22 +132,24 @@ Answer answer_splits(const Asked& asked) {
   if (period.first < month.period.first || period.last > month.period.last)
     asked.query.reject("from", "only days of this month can be split; /v1/bill has the others");
   if (const Result<> read = asked.query.finish(); !read) return bad_request(read.error());
+  const Usage whole = sum_of(month.tally.fleet, period);
   Json rows = Json::array();
   if (by == "site") {
     for (const auto& [site, daily] : month.tally.sites)
-      rows.push_back(joined({{"site", site == kNoSite ? Json() : Json(raw(site))}},
-                            split_row(month, name_of_site(asked.picture, site), nullptr, daily, period)));
+      rows.push_back(
+          joined({{"site", site == kNoSite ? Json() : Json(raw(site))}},
+                 split_row(month, name_of_site(asked.picture, site), nullptr, sum_of(daily, period), whole)));
   } else {
     const std::map<std::string, Daily>& tally = by == "group" ? month.tally.groups : month.tally.releases;
     std::map<std::string, Members> all = by == "group" ? month.groups : month.releases;
     for (const auto& [name, daily] : tally) all.try_emplace(name);
     for (const auto& [name, members] : all)
-      rows.push_back(split_row(month, name, &members, daily_of(tally, name), period));
+      rows.push_back(split_row(month, name, &members, sum_of(daily_of(tally, name), period), whole));
   }
   return joined(sureness_of_month(asked.picture).json(),
                 {{"from", ledger::to_string(period.first)},
                  {"to", ledger::to_string(period.last)},
-                 {"total", split_row(month, {}, &month.fleet, month.tally.fleet, period)},
+                 {"total", split_row(month, {}, &month.fleet, whole, whole)},
                  {"rows", std::move(rows)}});
 }
 

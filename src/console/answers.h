@@ -26,7 +26,6 @@ struct Asked {
   Bills& bills;
 
   const Month& month() const { return *picture.month; }
-  std::string next(const std::string& cursor) const { return path + query.with({{"cursor", cursor}}); }
 };
 
 inline constexpr uint64_t kRowsMax = 5000;  // in one page
@@ -42,7 +41,11 @@ Answer answer_car(const Asked& asked);
 // From the ledger. Until it has been read, these give {"reading": true} and where to ask next.
 Answer answer_bill(const Asked& asked);
 Answer answer_hours(const Asked& asked);
+Answer answer_senders(const Asked& asked);  // it needs the month too
 
+// A part of the fleet, beside the rest of `all`.
+Json split_row(const Month& month, const Json& name, const Members* members, const Usage& usage,
+               const Usage& all);
 Json name_of_site(const Picture& picture, SiteId site);
 // Of what was read from the ledger at that time, with that warning.
 Sureness sureness_of_ledger(WallTime as_of, const std::string& warning);

@@ -1,9 +1,12 @@
 #include "console/bills.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include "base/file.h"
 #include "base/random.h"
 #include "ledger/billing/bill_spool.h"
 #include "ledger/billing/sliced_bill.h"
+#include "wire/usage.h"
 
 namespace sidelink::console {
 namespace {
@@ -14,10 +17,30 @@ constexpr uint64_t kBlockLines = 1000;
 constexpr std::chrono::seconds kSharedFor = 10s;
 constexpr std::chrono::seconds kHeldFor = 15min;  // after its last use
 
+// A stream whose sender has not reported is left out, and so is the time for which a view had no stream.
+Result<ledger::BillSpool> under_senders(ledger::BillSpool& by_stream) {
+  absl::flat_hash_map<StreamId, CarId> senders;
+  const auto note = [&](const BillLine& line) {
+    if (line.video.stream_bytes > 0 && !wire::is_no_stream(line.stream))
+      senders[on_day(line.stream, {})] = line.car;
+    return Result<>();
+  };
+  ledger::BillSpool sums({.stream = false, .site = false, .day = false});
+  const auto add = [&](BillLine line) {
+    const auto sender = senders.find(on_day(line.stream, {}));
+    if (sender == senders.end()) return Result<>();
+    line.car = sender->second;
+    return sums.add({&line, 1});
+  };
+  return by_stream.for_each(note).and_then([&] { return by_stream.for_each(add); }).map([&] {
+    return std::move(sums);
+  });
+}
+
 }  // namespace
 
 Result<HeldBill> HeldBill::read(const Sources& sources, ledger::Filter filter,
-                                const ledger::Grouping& grouping) {
+                                const ledger::Grouping& grouping, bool by_sender) {
   filter.lines_max = kBillLinesMax;
   std::optional<ledger::BillSpool> spool;
   const Result<std::string> warning = sources.read_ledger(filter, [&](const OpenLedger& ledger) {
@@ -26,6 +49,11 @@ Result<HeldBill> HeldBill::read(const Sources& sources, ledger::Filter filter,
     return read_bill_in_slices(ledger.layout, ledger.filter, grouping, ledger.ask, keep, ledger.threads);
   });
   if (!warning) return fail(warning.error());
+  if (by_sender) {
+    Result<ledger::BillSpool> senders = under_senders(spool.value());
+    if (!senders) return fail(senders.error());
+    spool.emplace(std::move(*senders));
+  }
   Result<Descriptor> file = ledger::temporary_file();
   if (!file) return fail(file.error());
   HeldBill bill;
@@ -88,7 +116,8 @@ std::optional<Bills::Job> Bills::begin(Job job) {
   }
   if (reading >= kReadingMax) return {};
   job.id = next_id_++;
-  job.bill = std::async(std::launch::async, HeldBill::read, std::cref(sources_), job.filter, job.grouping);
+  job.bill = std::async(std::launch::async, HeldBill::read, std::cref(sources_), job.filter, job.grouping,
+                        job.by_sender);
   held_.push_back({job, job.as_of});
   return job;
 }

@@ -14,8 +14,9 @@ inline constexpr uint64_t kBillLinesMax = 100'000'000;
 
 class HeldBill {
  public:
+  // With `by_sender`, it has one line for each car, with all cars' figures of the streams that this one sent.
   static Result<HeldBill> read(const Sources& sources, ledger::Filter filter,
-                               const ledger::Grouping& grouping);
+                               const ledger::Grouping& grouping, bool by_sender);
 
   uint64_t size() const { return size_; }
   Result<std::vector<ledger::BillLine>> lines(uint64_t first, uint64_t count) const;
@@ -41,6 +42,7 @@ class Bills {
     std::string question;
     ledger::Filter filter;
     ledger::Grouping grouping;
+    bool by_sender = false;
     WallTime as_of{};
     std::shared_future<Result<HeldBill>> bill{};
 

@@ -25,10 +25,11 @@ struct Route {
   bool needs_month;
 };
 constexpr std::array kRoutes{
-    Route{"/v1/sites", nullptr, answer_sites, false}, Route{"/v1/sites/", "", answer_site, false},
-    Route{"/v1/month", nullptr, answer_month, true},  Route{"/v1/splits", nullptr, answer_splits, true},
-    Route{"/v1/cars", nullptr, answer_cars, true},    Route{"/v1/cars/", "", answer_car, true},
-    Route{"/v1/bill", nullptr, answer_bill, false},   Route{"/v1/cars/", "/hours", answer_hours, false}};
+    Route{"/v1/sites", nullptr, answer_sites, false},   Route{"/v1/sites/", "", answer_site, false},
+    Route{"/v1/month", nullptr, answer_month, true},    Route{"/v1/splits", nullptr, answer_splits, true},
+    Route{"/v1/cars", nullptr, answer_cars, true},      Route{"/v1/cars/", "", answer_car, true},
+    Route{"/v1/bill", nullptr, answer_bill, false},     Route{"/v1/cars/", "/hours", answer_hours, false},
+    Route{"/v1/senders", nullptr, answer_senders, true}};
 
 std::optional<uint32_t> match(const Route& route, std::string_view path) {
   if (route.after == nullptr) return path == route.before ? std::optional(0U) : std::nullopt;

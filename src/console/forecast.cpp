@@ -18,7 +18,7 @@ double days_in(std::chrono::seconds span) {
 
 bool Forecast::is_rough() const { return whole_days < kWeek.count(); }
 
-Forecast forecast_of(const Daily& daily, const ledger::Period& month, WallTime now) {
+Forecast forecast_of(const Daily& daily, const ledger::Period& month, WallTime now, double bytes_per_s_seen) {
   const auto bytes_in = [&](Day first, Day last) {
     return static_cast<double>(sum_of(daily, {first, last}).bytes);
   };
@@ -32,8 +32,9 @@ Forecast forecast_of(const Daily& daily, const ledger::Period& month, WallTime n
   Forecast forecast{.whole_days = static_cast<int>(paces.size())};
   if (paces.empty()) {
     const Day from = std::min(began->first, today);
-    paces.push_back(forecast.bytes_per_day =
-                        bytes_in(from, today) / days_in(std::max(now - from, kPaceSpanMin)));
+    forecast.bytes_per_day = std::max(bytes_in(from, today) / days_in(std::max(now - from, kPaceSpanMin)),
+                                      bytes_per_s_seen * to_seconds(kOneDay));
+    paces.push_back(forecast.bytes_per_day);
   } else {
     forecast.bytes_per_day = bytes_in(first, today - kOneDay) / forecast.whole_days;
   }

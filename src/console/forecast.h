@@ -15,7 +15,9 @@ struct Forecast {
   bool is_rough() const;  // it has seen no whole week, which has both working days and a weekend
 };
 
-// The day on which spending began is no whole one, unless it is the month's first.
-Forecast forecast_of(const Daily& daily, const ledger::Period& month, WallTime now);
+// The day on which spending began is no whole one, unless it is the month's first. Since it may have begun
+// late on that day, a pace that has been seen counts too until there is a whole one.
+Forecast forecast_of(const Daily& daily, const ledger::Period& month, WallTime now,
+                     double bytes_per_s_seen = 0);
 
 }  // namespace sidelink::console

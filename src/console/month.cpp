@@ -132,12 +132,25 @@ Result<> MonthSource::read_into(Month& month, std::optional<Closed>& more_closed
   });
 }
 
+void MonthSource::measure_paces(Month& month) {
+  const auto measure = [&](const std::string& name, const Daily& daily) {
+    const uint64_t bytes = sum_of(daily, month.period).bytes;
+    const auto [since, before] = first_totals_.try_emplace(name, month.as_of, bytes).first->second;
+    if (month.as_of > since && bytes > before)
+      month.bytes_per_s[name] = static_cast<double>(bytes - before) / to_seconds(month.as_of - since);
+  };
+  measure("", month.tally.fleet);
+  for (const auto& [name, daily] : month.tally.groups) measure(name, daily);
+}
+
 Result<Month> MonthSource::read(WallTime now, const std::shared_ptr<const Settings>& settings) {
   const wire::Month number = wire::month_of(now);
   Month month{
       .period = {first_day(number), first_day(after(number)) - kOneDay}, .as_of = now, .settings = settings};
-  if (closed_.read_on != day_of(now) || closed_.settings != settings->digest)
+  if (closed_.read_on != day_of(now) || closed_.settings != settings->digest) {
     closed_ = {day_of(now), settings->digest, month.period.first};
+    first_totals_.clear();
+  }
   std::optional<Closed> more_closed;
   const Result<std::string> warning =
       sources_.read_ledger({.day_first = month.period.first, .day_last = month.period.last},
@@ -146,6 +159,7 @@ Result<Month> MonthSource::read(WallTime now, const std::shared_ptr<const Settin
   month.warning = *warning;
   // What was read in doubt may yet be restored.
   if (warning->empty() && more_closed) closed_ = std::move(*more_closed);
+  if (warning->empty()) measure_paces(month);
   count_members(month);
   return month;
 }

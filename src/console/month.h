@@ -52,6 +52,9 @@ struct Month {
   std::map<std::string, Members> groups;
   std::map<std::string, Members> releases;
 
+  // Since the console's first reading of the day, for each group and for the fleet, which has no name.
+  std::map<std::string, double> bytes_per_s;
+
   std::string release_of(CarId car) const;
 };
 
@@ -72,8 +75,11 @@ class MonthSource {
 
   Result<> read_into(Month& month, std::optional<Closed>& more_closed, const OpenLedger& ledger) const;
 
+  void measure_paces(Month& month);
+
   const Sources& sources_;
   Closed closed_;
+  std::map<std::string, std::pair<WallTime, uint64_t>> first_totals_;  // of the day, and under these settings
 };
 
 }  // namespace sidelink::console

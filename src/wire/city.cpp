@@ -37,7 +37,9 @@ bool City::places_evenly() const {
 
 Result<> check_site_name(std::string_view name) {
   constexpr size_t kLengthMax = 100;
-  if (is_toml_text(name) && name.size() <= kLengthMax && std::ranges::none_of(name, absl::ascii_iscntrl))
+  std::string unquoted(name);
+  std::erase_if(unquoted, [](char letter) { return letter == '"' || letter == '\\'; });
+  if (is_toml_text(unquoted) && name.size() <= kLengthMax && std::ranges::none_of(name, absl::ascii_iscntrl))
     return {};
   return fail("must be one line of at most {} bytes of UTF-8", kLengthMax);
 }

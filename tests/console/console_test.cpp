@@ -77,7 +77,8 @@ struct Answers : testing::Test {
 
   Result<std::string> read_ledger(const ledger::Filter& filter, const LedgerUse& use) {
     const ledger::AskSite noting = [&](SiteId site, const ledger::Question& question) {
-      if (question.want == ledger::Question::Want::kLines) first_day_read = question.filter.day_first;
+      if (question.want == ledger::Question::Want::kLines && !question.grouping.stream)
+        first_day_read = question.filter.day_first;
       return ask_store(store)(site, question);
     };
     return use({ledger::lone_layout(), noting, filter}).and_then([&] { return verdict; });
@@ -145,7 +146,9 @@ TEST_F(Answers, ABillsPagesAreOfOneReadingUntilItIsForgotten) {
 TEST_F(Answers, ClosedDaysAreReadOnceAndALateEntryStillCounts) {
   drive(1, kFirst, 100);
   drive(1, kToday - days(1), 10);
-  ASSERT_EQ(close_days(ledger::lone_layout(), ledger::shard_of(CarId{1}), std::array{kFirst}, entropy, ask_store(store)), true);
+  ASSERT_EQ(close_days(ledger::lone_layout(), ledger::shard_of(CarId{1}), std::array{kFirst}, entropy,
+                       ask_store(store)),
+            true);
   read();
   drive(1, kFirst, 1);
   read();
@@ -173,6 +176,31 @@ TEST_F(Answers, AGroupIsSetAgainstItsLimitAndAgainstTheOtherCars) {
   EXPECT_EQ(split.at("others").at("missed_share"), 0.1);
   EXPECT_EQ(get("/v1/cars?group=vans").at("count"), 1);
   EXPECT_EQ(get("/v1/cars/3").at("limit_bytes"), 1'000'000'000);
+}
+
+TEST_F(Answers, AFleetThatHasJustBegunIsForecastByThePaceThatWasSeen) {
+  now -= 100s;
+  drive(1, kToday, 1000);
+  read();
+  now += 100s;
+  drive(1, kToday, 1000);
+  read();
+  EXPECT_EQ(get("/v1/month").at("rows").at(0).at("forecast_bytes"), 2000 + 20.5 * 864'000);
+}
+
+TEST_F(Answers, ATrialIsJudgedByThoseWhoWatchedItsCars) {
+  apply("[[groups]]\nname = 'trial'\ncars = [1]\nbitrate_mbps = 2");
+  for (const auto& [sender, viewer, shown] : {std::tuple{1, 2, 99U}, {3, 1, 80U}}) {
+    drive(sender, kToday, 100, {.stream_bytes = 5000});
+    --streams;
+    drive(viewer, kToday, 10, {.due = 100, .shown = shown});
+  }
+  read();
+  EXPECT_EQ(get("/v1/splits").at("rows").at(0).at("missed_share"), 0.2);
+  const Json sent = get("/v1/senders").at("rows").at(0);
+  EXPECT_EQ(sent.at("missed_share"), 0.01);
+  EXPECT_EQ(sent.at("bytes"), 110);
+  EXPECT_EQ(sent.at("others").at("missed_share"), 0.2);
 }
 
 TEST_F(Answers, OneBadMomentMakesNoWorstCar) {

@@ -132,6 +132,7 @@ class Console(FleetTest, BrowserTest):
         self.visit("/cars", "Dearest", "Car 1", "Worst served", TRIAL)
         self.visit("/cars/2", "By the hour", "Each view", site["name"], "adaptive = false")
         self.visit("/bill?by=site", site["name"])
+        self.visit("/compare?of=senders", TRIAL)
         self.visit("/compare", TRIAL, "others")
         self.assertNotIn("Unsure", self.browser.page_source.split("<table")[0])
         self.relays[2].stop()

@@ -18,14 +18,14 @@ export async function bill(page) {
     if (row === lines.total) return at === 0 && `All ${words.plural(lines.count, "line")}`;
     return { car: carLink(row.car), site: row.site_name ?? "No site" }[field] ?? row[field];
   }, "words"]);
-  const next = lines.next && new URL(lines.next, location.href).searchParams.get("cursor");
+  const [first, next] = [lines.first, lines.next].map((path) => path && Object.fromEntries(new URL(path, location.href).searchParams));
   return [
     heading("h1", "Bill", asOf(lines)), doubts(lines), form(lines),
-    section("bill", "Cellular bytes", lines.count <= 5000 && csvLink("v1/bill", { ...asked, limit: 5000 }), table([
+    section("bill", "Cellular bytes", lines.count <= 5000 && csvLink("v1/bill", { ...first, limit: 5000 }), table([
       ...names, ["Up", exact("up_bytes")], ["Down", exact("down_bytes")], ["Together", exact("bytes")],
       "cost" in lines.total && ["Cost", (row) => figure(row.cost.toFixed(2), lines)], ["In open days", exact("open_bytes")],
     ].filter(Boolean), [...lines.rows, lines.total], "", (row) => row === lines.total && "sum"),
-    next && note(el("a", { href: address("#/bill", { ...asked, cursor: next }) }, `The next ${ROWS} lines`)),
+    next && note(el("a", { href: address("#/bill", next) }, `The next ${ROWS} lines`)),
     note("Days are those of UTC, and an open day can still grow. For one file of a long bill, run ", el("code", {}, "sidelink ledger --format csv"), ".")),
   ];
 }

@@ -6,7 +6,10 @@ const VIEW_ENOUGH_S = 3600;
 
 export async function compare(page) {
   const { by = "group", from, to } = page.parameters;
-  const [month, splits] = await Promise.all(["v1/month", address("v1/splits", { by, from, to })].map(page.get));
+  const ofSenders = page.parameters.of === "senders" && by !== "site";
+  const path = ofSenders ? "v1/senders" : "v1/splits";
+  page.isCostly = ofSenders;
+  const [month, splits] = await Promise.all(["v1/month", address(path, { by, from, to })].map(page.get));
   const perHour = (row) => words.bytes(row.view_wanted_s > 0 ? (3600 * row.bytes) / row.view_wanted_s : null);
   const isTotal = (row) => row === splits.total;
   const sureness = (row) => doubting(splits, row.view_wanted_s < VIEW_ENOUGH_S && "Under an hour of view says little.");
@@ -16,13 +19,14 @@ export async function compare(page) {
     if (isTotal(row)) return "The whole fleet";
     return el("a", { href: by === "site" ? address("#/", { site: row.site }) : address("#/cars", { [by]: row.name }) }, row.name ?? "No site");
   };
-  const days = { type: "date", min: month.from, max: month.to };
+  const days = ofSenders ? { type: "date" } : { type: "date", min: month.from, max: month.to };
   if (by === "site") splits.rows.sort((a, b) => b.view_lost_share - a.view_lost_share);
   return [
-    heading("h1", "Compare", asOf(month)), doubts(splits),
+    heading("h1", "Compare", asOf(ofSenders ? splits : month)), doubts(splits),
     controls(page, ["by", "By", "group", [["group", "Group"], ["release", "Release"], ["site", "Site"]]],
+      by !== "site" && ["of", "Count", "", [["", "what the cars saw"], ["senders", "the streams that they sent"]]],
       ["from", "From", splits.from, days], ["to", "To", splits.to, days]),
-    section("splits", `By ${by}`, csvLink("v1/splits", { by, from, to }), table([
+    section("splits", `By ${by}`, !ofSenders && csvLink("v1/splits", { by, from, to }), table([
       ["Name", name, "words"],
       by !== "site" && ["Cars", (row) => [words.count(row.cars),
         row.cars_with_settings < row.cars && el("small", {}, `${words.count(row.cars_with_settings)} have the settings`)]],
@@ -34,7 +38,8 @@ export async function compare(page) {
       ["Main cause", mainCause, "words"],
     ].filter(Boolean), [...splits.rows, splits.total], "", (row) => isTotal(row) && "sum"),
     by === "group" && note(splits.rows.length === 0 && "The settings have no groups. ",
-      "To try a setting on a few cars, give a group ", el("code", {}, "percent = 1"), " in settings.toml, and compare from its first whole day. "),
+      "To try a setting on a few cars, give a group ", el("code", {}, "percent = 1"), " in settings.toml, and compare from its first whole day. ",
+      "A sender's setting, such as its bitrate, shows in the streams that it sent."),
     by !== "site" && note(`On every day, a car counts under the ${by === "group" ? "groups" : "release"} that it has now.`)),
   ];
 }

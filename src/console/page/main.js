@@ -73,7 +73,7 @@ async function show(isRefresh = false) {
     clearTimeout(slow);
   }
   main.classList.toggle("old", !lost.hidden);
-  if (refreshes || !lost.hidden) setTimeout(() => mine === turn && show(true), REFRESH_MS);
+  if ((refreshes && !page.isCostly) || !lost.hidden) setTimeout(() => mine === turn && show(true), REFRESH_MS);
 }
 
 document.getElementById("find").addEventListener("submit", (event) => {

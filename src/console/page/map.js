@@ -1,4 +1,4 @@
-// The sites by their positions, with no tiles from the internet. Colour is health, and size is the cars served.
+// The sites by their positions, with no tiles from the internet. Colour is health, and size is the number of streams.
 import { drawing } from "./charts.js";
 import { shape } from "./parts.js";
 import * as words from "./words.js";
@@ -65,15 +65,15 @@ export function map(sites, chosen, linkTo) {
     const spots = places([...sites].sort((a, b) => a.site - b.site)).sort((a, b) => sites.indexOf(a.site) - sites.indexOf(b.site));
     const range = (key) => [Math.min(...spots.map((spot) => spot[key])), Math.max(...spots.map((spot) => spot[key]))];
     const [[west, east], [north, south]] = [range("x"), range("y")];
-    const height = Math.min(spots.length > 12 ? 500 : 340, 1.1 * width);
+    const height = Math.min(spots.length > 12 ? 500 : 410, 1.1 * width);
     const margin = spots.length > 12 ? 64 : 120;
     const scale = Math.min((width - margin) / (east - west || 1e-3), (height - margin) / (south - north || 1e-3));
-    const carsMax = Math.max(1, ...sites.map((site) => site.cars ?? 0));
+    const streamsMax = Math.max(1, ...sites.map((site) => site.streams ?? 0));
     const radiusMax = Math.max(7, Math.min(20, Math.sqrt((width * height) / spots.length) / 5.5));
     for (const spot of spots) {
       spot.x = width / 2 + (spot.x - (west + east) / 2) * scale;
       spot.y = height / 2 + (spot.y - (north + south) / 2) * scale;
-      spot.r = radiusMax * (0.5 + 0.5 * Math.sqrt((spot.site.cars ?? carsMax / 2) / carsMax));
+      spot.r = radiusMax * (0.5 + 0.5 * Math.sqrt((spot.site.streams ?? streamsMax / 2) / streamsMax));
     }
     pushApart(spots, width, height);
     const byId = new Map(spots.map((spot) => [spot.site.site, spot]));

@@ -12,8 +12,9 @@ const forecast = (row, month) =>
 
 function outlook(row) {
   if (row.stopped) return "repairs have stopped";
-  if (row.limit_reached_on) return `reaches the limit on ${words.day(row.limit_reached_on)}`;
-  return row.limit_bytes ? "stays within the limit" : "there is no limit";
+  if (row.limit_reached_on) return `${row.forecast_rough ? "may reach" : "reaches"} the limit on ${words.day(row.limit_reached_on)}`;
+  if (!row.limit_bytes) return "there is no limit";
+  return row.forecast_whole_days ? "stays within the limit" : "too early to tell";
 }
 
 export function spendingTiles(month) {
