@@ -38,18 +38,18 @@ Json spending_of(const Month& month, const std::string& group, const node::Month
                                         month.bytes_per_s.contains(group) ? month.bytes_per_s.at(group) : 0);
   const auto ahead = [&](double bytes) { return std::max<int64_t>(std::llround(bytes), spent); };
   const auto pool = month.settings->plan.pools.find(group);
-  const auto limit =
-      pool == month.settings->plan.pools.end() ? std::nullopt : std::optional(pool->second.limit);
+  const bool has_limit = pool != month.settings->plan.pools.end();
+  const int64_t limit = has_limit ? pool->second.limit : INT64_MAX;
   Json reached_on;
-  if (limit && spent < *limit && ahead(forecast.bytes) >= *limit) {
-    const double days = static_cast<double>(*limit - spent) / forecast.bytes_per_day;
+  if (spent < *ahead(forecast.bytes) >= limit) {
+    const double days = static_cast<double>(limit - spent) / forecast.bytes_per_day;
     reached_on = ledger::to_string(
         std::min(day_of(month.as_of + std::llround(days * 86'400) * 1s), month.period.last));
   }
   return {{"group", group.empty() ? Json() : Json(group)},
           {"bytes", spent},
-          {"limit_bytes", or_null(limit)},
-          {"stopped", limit && spent >= *limit},
+          {"limit_bytes", has_limit ? Json(limit) : Json()},
+          {"stopped", spent >= limit},
           {"forecast_bytes", ahead(forecast.bytes)},
           {"forecast_bytes_low", ahead(forecast.bytes_low)},
           {"forecast_bytes_high", ahead(forecast.bytes_high)},

@@ -77,7 +77,7 @@ struct Answers : testing::Test {
 
   Result<std::string> read_ledger(const ledger::Filter& filter, const LedgerUse& use) {
     const ledger::AskSite noting = [&](SiteId site, const ledger::Question& question) {
-      if (question.want == ledger::Question::Want::kLines && !question.grouping.stream)
+      if (question.want == ledger::Question::Want::kLines && question.filter.day_last == filter.day_last)
         first_day_read = question.filter.day_first;
       return ask_store(store)(site, question);
     };

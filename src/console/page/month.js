@@ -50,7 +50,7 @@ function charts(month) {
         shape("path", { class: "band", d: path([now, [length, fleet.forecast_bytes_low], [length, fleet.forecast_bytes_high]], x, y) }),
         shape("path", { class: "line dashed", d: path([now, [length, fleet.forecast_bytes]], x, y) }),
         limit && shape("path", { class: "line bad", d: path([[0, limit], [length, limit]], x, y) }),
-        limit && shape("text", { class: "label", x: x(0) + 6, y: y(limit) + 16 }, `The limit, ${words.bytes(limit)}`),
+        limit && shape("text", { class: "label", x: x(0) + 6, y: y(limit) + (y(limit) < 40 ? 16 : -7) }, `The limit, ${words.bytes(limit)}`),
         shape("path", { class: "line", d: path(spent, x, y) }),
       ],
     }), note(`The dashed line goes on at the pace of ${basis(fleet)}, as if no limit stopped it. `,

@@ -70,7 +70,7 @@ export const videoColumns = (sureness) => [
   ["View wanted", (row) => figure(words.span(row.view_wanted_s), sureness(row))],
   ["View lost", (row) => share(row.view_lost_share, sureness(row))],
   ["Frames missed", (row) => share(row.missed_share, sureness(row))],
-  ["Main cause", mainCause, "words"],
+  ["Main cause", mainCause, "words long"],
 ];
 
 // Each control keeps its value in the page's address, so that any view can be linked to.

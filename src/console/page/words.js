@@ -6,7 +6,7 @@ export const percent = known((share) => `${(100 * share).toFixed(share > 0 && sh
 
 export const bytes = known((number) => {
   const power = Math.min(5, Math.floor(Math.log10(Math.max(number, 1) * 1.0005) / 3));
-  return `${Number((number / 1000 ** power).toPrecision(3))} ${["B", "kB", "MB", "GB", "TB", "PB"][power]}`;
+  return `${Number((number / 1000 ** power).toPrecision(3))}\u00a0${["B", "kB", "MB", "GB", "TB", "PB"][power]}`;
 });
 
 export const span = known((seconds) => {
