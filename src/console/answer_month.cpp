@@ -41,7 +41,7 @@ Json spending_of(const Month& month, const std::string& group, const node::Month
   const bool has_limit = pool != month.settings->plan.pools.end();
   const int64_t limit = has_limit ? pool->second.limit : INT64_MAX;
   Json reached_on;
-  if (spent < *ahead(forecast.bytes) >= limit) {
+  if (spent < limit && ahead(forecast.bytes) >= limit) {
     const double days = static_cast<double>(limit - spent) / forecast.bytes_per_day;
     reached_on = ledger::to_string(
         std::min(day_of(month.as_of + std::llround(days * 86'400) * 1s), month.period.last));
