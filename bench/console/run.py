@@ -15,6 +15,7 @@ import time
 import urllib.request
 from contextlib import closing
 from pathlib import Path
+from subprocess import DEVNULL
 from typing import Any
 from urllib.error import URLError
 
@@ -34,7 +35,8 @@ PAGES = ("sites", "month", "cars?order=dearest", "cars?order=worst", "cars?order
 
 
 def get(path: str) -> Any:
-    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://127.0.0.1:9750{path}") as page:
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(f"http://127.0.0.1:9750{path}") as page:
         body = json.load(page)
     return get(body["next"]) if "reading" in body else body
 
@@ -57,8 +59,19 @@ def await_reading(after: str = "") -> Any:
 
 def cpu_s(fleet: FarFleet) -> tuple[float, float]:
     """The relays' whole CPU time, and that of the threads which answer queries."""
-    fields = [Path(f"/proc/{each.pid}/stat").read_text().rsplit(")")[1].split() for each in fleet.relays.values()]
+    stats = [Path(f"/proc/{each.pid}/stat").read_text() for each in fleet.relays.values()]
+    fields = [each.rsplit(")")[1].split() for each in stats]
     return sum(int(each[11]) + int(each[12]) for each in fields) / 100, fleet.usage()["ledger-query"] / 1e9
+
+
+def report_load(when: str, fleet: FarFleet, seconds: float, pages: list[str]) -> None:
+    began, before = time.monotonic(), cpu_s(fleet)
+    while time.monotonic() < began + seconds:
+        for page in pages:
+            get(page)
+        time.sleep(5)
+    whole, queries = (after - earlier for after, earlier in zip(cpu_s(fleet), before))
+    print(f"{seconds:.0f} s {when}: queries took {queries:.2f} of the relays' {whole:.1f} CPU-s", flush=True)
 
 
 def measure(fleet: FarFleet, console: "subprocess.Popen[bytes]", seconds: float) -> None:
@@ -69,15 +82,12 @@ def measure(fleet: FarFleet, console: "subprocess.Popen[bytes]", seconds: float)
           month["next_reading"], flush=True)
     for page in PAGES:
         times = [timed(f"/v1/{page}") for _ in range(9)]
-        print(f"{page:<36} {1e3 * statistics.median(times):6.0f} ms, at worst {1e3 * max(times):.0f}", flush=True)
-    began, before = time.monotonic(), cpu_s(fleet)
-    while time.monotonic() < began + seconds:  # as an open page does
-        get("/v1/sites"), get("/v1/month"), time.sleep(5)
-    whole, queries = (after - earlier for after, earlier in zip(cpu_s(fleet), before))
-    print(f"in {seconds:.0f} s, queries took {queries:.2f} of the relays' {whole:.1f} CPU-s: {queries / whole:.2%}")
+        print(f"{page:<36} {1e3 * statistics.median(times):6.0f} ms, at worst {1e3 * max(times):.0f}")
+    report_load("with a page open", fleet, seconds, ["/v1/sites", "/v1/month"])
     print(f"one car's hours: {timed('/v1/cars/17/hours'):.2f} s")
+    print(f"today's streams by their senders: {timed('/v1/senders'):.1f} s")
     status = Path(f"/proc/{console.pid}/status").read_text()
-    print(f"the console's peak memory: {int(re.findall(r'VmHWM:.* ([0-9]+) kB', status)[0]) / 1e3:.0f} MB")
+    print("the console's memory in kB:", *re.findall(r"(VmHWM|VmRSS):\s*(\d+)", status))
 
 
 def bill_is_right(fleet: FarFleet) -> bool:
@@ -100,17 +110,19 @@ def main() -> int:
     parser.add_argument("--tools", type=Path, default=BUILD)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder, closing(FarFleet(
-            Path(folder) / "fleet", options.tools / "sidelink", options.tools, options.sites, 3, "", [])) as fleet:
+            Path(folder) / "fleet", options.tools / "sidelink", options.tools, options.sites, 3, "", []
+    )) as fleet:
         if options.days:
             fleet.restore(options.days.resolve())
         for site in range(options.sites):
             fleet.start(site)
         (fleet.folder / "settings.toml").write_text(SETTINGS)
         for words in ("enrol reader 1", "status", "apply"):
-            while subprocess.run([fleet.program, *words.split()], cwd=fleet.folder, capture_output=True).returncode:
+            while subprocess.call([fleet.program, *words.split()], cwd=fleet.folder, stdout=DEVNULL):
                 time.sleep(1)
         if options.cars:
-            fleet.drive(range(options.sites), options.cars, options.seconds + 60)
+            fleet.drive(range(options.sites), options.cars, 2 * options.seconds + 60)
+        report_load("with no console", fleet, options.seconds, [])
         with subprocess.Popen([fleet.program, "console"], cwd=fleet.folder) as console:
             try:
                 measure(fleet, console, options.seconds)

@@ -1,5 +1,7 @@
 #include "console/watcher.h"
 
+#include <malloc.h>
+
 #include "console/diagnosis.h"
 
 namespace sidelink::console {
@@ -42,6 +44,7 @@ void Watcher::start() {
     while (changed_.wait(lock, stop, [&] { return picture_.sites != nullptr; }) && !stop.stop_requested()) {
       lock.unlock();
       read_month();
+      malloc_trim(0);  // its many threads have each had an arena
       lock.lock();
       // New settings are shown at once, and paid for afterwards.
       changed_.wait_until(lock, stop, paid_until_,

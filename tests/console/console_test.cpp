@@ -76,8 +76,9 @@ struct Answers : testing::Test {
   }
 
   Result<std::string> read_ledger(const ledger::Filter& filter, const LedgerUse& use) {
+    first_day_read.reset();
     const ledger::AskSite noting = [&](SiteId site, const ledger::Question& question) {
-      if (question.want == ledger::Question::Want::kLines && question.filter.day_last == filter.day_last)
+      if (question.want == ledger::Question::Want::kLines && !first_day_read)
         first_day_read = question.filter.day_first;
       return ask_store(store)(site, question);
     };
@@ -90,7 +91,7 @@ struct Answers : testing::Test {
   ledger::MemoryStore store{disk};
   uint64_t streams = 0;
   WallTime now = kToday + 12h;
-  Day first_day_read;
+  std::optional<Day> first_day_read;  // by the last reading
   std::vector<SiteReport> reports;
   fleet::Edition settings;
   Result<std::string> verdict = "";
