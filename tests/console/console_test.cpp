@@ -147,9 +147,13 @@ TEST_F(Answers, ABillsPagesAreOfOneReadingUntilItIsForgotten) {
 TEST_F(Answers, ClosedDaysAreReadOnceAndALateEntryStillCounts) {
   drive(1, kFirst, 100);
   drive(1, kToday - days(1), 10);
-  ASSERT_EQ(close_days(ledger::lone_layout(), ledger::shard_of(CarId{1}), std::array{kFirst}, entropy,
-                       ask_store(store)),
-            true);
+  const ledger::AskSite writing = [&](SiteId site, const ledger::Question& question) {
+    if (question.want != ledger::Question::Want::kWrite) return ask_store(store)(site, question);
+    return store.save(question.rows).map([] { return ledger::Answer(); });
+  };
+  ASSERT_EQ(
+      close_days(ledger::lone_layout(), ledger::shard_of(CarId{1}), std::array{kFirst}, entropy, writing),
+      true);
   read();
   drive(1, kFirst, 1);
   read();
