@@ -176,7 +176,9 @@ struct FailoverSums {
   uint64_t moves_without_fault = 0;
   uint64_t first_attaches = 0;                 // of those without a fault: the car had no relay to leave
   std::map<std::string, RescueCount> rescues;  // by fault
-  SIDELINK_FIELDS(times, whole_wait_ms, moves_with_fault, moves_without_fault, first_attaches, rescues)
+  BySecond said_total_spent;                   // cars that began to
+  SIDELINK_FIELDS(times, whole_wait_ms, moves_with_fault, moves_without_fault, first_attaches, rescues,
+                  said_total_spent)
 };
 
 struct RelaySums {

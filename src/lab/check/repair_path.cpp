@@ -56,7 +56,17 @@ Instant rest_arrived(const Convoy& convoy, const Frame& frame, CarId receiver) {
   return last;
 }
 
-RepairPath::RepairPath(const Convoy& convoy, const Viewing& viewing, const SiteFaults& faults)
+std::vector<Barred> bars_of(const Convoy& convoy, CarId car) {
+  std::vector<Barred> bars;
+  for (const SaidBarred& said : convoy.all<SaidBarred>()) {
+    if (said.car != car) continue;
+    if (!bars.empty()) bars.back().until = std::min(bars.back().until, said.at);
+    if (said.bar != Bar::kNone) bars.push_back({{said.at, kNever}, said.bar});
+  }
+  return bars;
+}
+
+RepairPath::RepairPath(const Convoy& convoy, const Viewing& viewing, const SiteFaults& faults, Bars bars)
     : convoy_(convoy), viewing_(viewing), faults_(faults) {
   find_round_trips();
   for (const SiteFault& fault : faults.injected()) changes_.insert({fault.at, fault.until});
@@ -64,6 +74,9 @@ RepairPath::RepairPath(const Convoy& convoy, const Viewing& viewing, const SiteF
     if (breaks_path(fault)) changes_.insert({fault.at, fault.until});
   for (const Moved& moved : convoy.all<Moved>())
     if (is_end(moved.car)) changes_.insert(moved.at);
+  for (const CarId car : {viewing.receiver, viewing.stream->sender})
+    if (bars == Bars::kBreak) std::ranges::copy(bars_of(convoy, car), std::back_inserter(barred_));
+  for (const Interval& span : barred_) changes_.insert({span.from, span.until});
   changes_.insert(kNever);
 }
 
@@ -154,6 +167,7 @@ bool RepairPath::breaks_path(const CarFault& fault) const {
 bool RepairPath::exists(Instant at) const {
   const auto broken = [&](const CarFault& fault) { return breaks_path(fault) && in_force(fault, at); };
   return std::ranges::none_of(convoy_.all<CarFault>(), broken) &&
+         std::ranges::none_of(barred_, [&](const Interval& span) { return span.covers(at); }) &&
          faults_.path_exists(site_of(convoy_, viewing_.receiver, at),
                              site_of(convoy_, viewing_.stream->sender, at), at);
 }

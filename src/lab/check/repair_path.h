@@ -27,13 +27,22 @@ struct Interval {
   bool covers(Instant at) const { return from <= at && at < until; }
 };
 
+// When that car said that its repairs were barred, by a stop or a limit. limit_rule.h judges whether rightly.
+struct Barred : Interval {
+  record::Bar bar{};
+};
+std::vector<Barred> bars_of(const Convoy& convoy, CarId car);
+
 class RepairPath {
  public:
-  RepairPath(const Convoy& convoy, const Viewing& viewing, const SiteFaults& faults);
+  enum class Bars : uint8_t { kBreak, kPassedOver };  // a barred car still asks relays for news
+
+  RepairPath(const Convoy& convoy, const Viewing& viewing, const SiteFaults& faults,
+             Bars bars = Bars::kBreak);
 
   const Viewing& viewing() const { return viewing_; }
 
-  // Both cars are running and have cellular, and working relays join them.
+  // Both cars are running and have cellular, neither is barred, and working relays join them.
   bool exists(Instant at) const;
   bool has_break(Interval span) const;  // at some moment of it, no path existed
 
@@ -79,6 +88,7 @@ class RepairPath {
   const Viewing& viewing_;
   const SiteFaults& faults_;
   std::vector<Trip> trips_;
+  std::vector<Interval> barred_;
   std::set<Instant> changes_;  // between two of these, a path either exists or does not
 };
 

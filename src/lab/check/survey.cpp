@@ -9,6 +9,7 @@
 
 #include "base/number.h"
 #include "lab/check/figures.h"
+#include "lab/check/limit_rule.h"
 #include "lab/check/stages.h"
 #include "lab/record/archive.h"
 
@@ -81,6 +82,7 @@ void survey_convoy(const Convoy& convoy, const SiteFaults& faults, Findings& fin
   check_closed_days(convoy, findings);
   check_direct_video(convoy, faults, findings);
   check_repair_paths(convoy, faults, findings);
+  check_limits(convoy, faults, findings);
   check_channel(convoy, findings);
   measure_channel(convoy, findings);
   measure_frames(convoy, findings);
@@ -175,6 +177,7 @@ void conclude(const RunInfo& run, Findings& findings) {
   conclude_late_sent(run, findings);
   conclude_ledger(run, findings);
   conclude_rescues(run, findings);
+  conclude_limits(run, findings);
 }
 
 }  // namespace sidelink::lab::check

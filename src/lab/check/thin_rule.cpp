@@ -15,15 +15,20 @@ bool said_thin(const Convoy& convoy, CarId car, Instant from, Instant until) {
   });
 }
 
-// A run's fleet has no records, so a handshake tells a car all that there is. It may try the next relay as
-// often as a stream may fail over.
-void check_spending(const Stream& stream, const std::string& what, Findings& findings) {
+// A handshake tells a car all that there is, unless the run has limits, which it fetches by heartbeats. It
+// may try the next relay as often as a stream may fail over.
+void check_spending(const record::RunInfo& run, const Stream& stream, const std::string& what,
+                    Findings& findings) {
   constexpr Duration kQuestionGapMin = 2s;
   const int64_t questions_max = (stream.frames.back().deadline() - stream.first_capture()) / kQuestionGapMin;
-  std::map<std::pair<CarId, record::Direction>, int64_t> handshakes;
+  constexpr int64_t kForSettings = 9;  // three for each of a run's three versions
+  const std::map<record::CellularKind, int64_t> allowed{
+      {record::CellularKind::kHandshake, questions_max},
+      {record::CellularKind::kHeartbeat, run.limits.any() ? questions_max + kForSettings : 0}};
+  std::map<std::tuple<CarId, record::Direction, record::CellularKind>, int64_t> counts;
   for (const record::MeteredDatagram* each : stream.cellular) {
-    if (each->kind != record::CellularKind::kHandshake ||
-        ++handshakes[{each->car, each->direction}] > questions_max)
+    if (!allowed.contains(each->kind) ||
+        ++counts[{each->car, each->direction, each->kind}] > allowed.at(each->kind))
       return findings.violate(kThinSpent, each->at,
                               what + ", and yet it used cellular for more than to hear of revocations");
   }
@@ -44,7 +49,7 @@ void check_thin(const Convoy& convoy, const Stream& stream, Findings& findings) 
       record::least_bytes_per_s_max(convoy.group().overhead_bytes, convoy.run().budget_share))
     return findings.violate(kNotSoThin, at, what + ", which can pay for a repair path");
   findings.set_aside(kTooThin, at, what + ", which cannot pay for a repair path");
-  check_spending(stream, what, findings);
+  check_spending(convoy.run(), stream, what, findings);
   for (const Viewing& viewing : stream.viewings) {
     if (viewing.first_shown != kNever &&
         !said_thin(convoy, viewing.receiver, viewing.from, viewing.first_shown))

@@ -103,7 +103,7 @@ Action define(CLI::App& options) {
       ->needs(search);
   options
       .add_flag("--limits", arguments->limits,
-                "Draw monthly limits and stops too, and judge all but promise 5")
+                "Draw monthly limits or stops for every seed, and not only a quarter")
       ->needs(search);
   return [arguments]() -> Result<int> {
     if (arguments->search > 0) return search_many(*arguments);

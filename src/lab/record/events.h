@@ -86,6 +86,16 @@ struct SaidThin {
   SIDELINK_FIELDS(at, car)
 };
 
+enum class Bar : uint8_t { kNone, kStopped, kOwnLimit, kTotalSpent, kTotalUnknown };
+
+// From here on, the car's status said that the fleet's settings bar its repairs, or that nothing does.
+struct SaidBarred {
+  Instant at;
+  CarId car{};
+  Bar bar{};
+  SIDELINK_FIELDS(at, car, bar)
+};
+
 // For a real clip, the PSNR of a camera's picture against what a screen might show, in hundredths of a dB.
 struct Scored {
   Instant at;  // of capture

@@ -44,7 +44,8 @@ constexpr std::array kRecordNames{"source_started",
                                   "counts_lost",
                                   "kept_entry",
                                   "skipped",
-                                  "air"};
+                                  "air",
+                                  "said_barred"};
 
 template <typename Kind, size_t N>
 const char* pick(Kind kind, const std::array<const char*, N>& names) {
@@ -69,6 +70,9 @@ struct Describer {
   }
   static Json of(Refusal reason) {
     return pick(reason, std::array{"late", "cost", "floor", "no_path", "crowded"});
+  }
+  static Json of(Bar bar) {
+    return pick(bar, std::array{"none", "stopped", "own_limit", "total_spent", "total_unknown"});
   }
   static Json of(Direction direction) { return pick(direction, std::array{"up", "down"}); }
   static Json of(CellularFate fate) { return pick(fate, std::array{"delivered", "lost", "unbilled"}); }

@@ -45,7 +45,7 @@ using ConvoyRecords =
     RecordSet<SourceStarted, Captured, Watching, Shown, Blanked, Moved, CarFault, LedgerAnswer, HeldEntry,
               DirectFrame, DirectMessage, DirectTotals, MeteredDatagram, SizeAsked, LegDelays, Scored,
               ClosedDay, LedgerVideo, Beacon, Claimed, Crowd, Narrowed, Refused, LedgerLegs, HeldVideo,
-              SaidThin, Places, CountsLost, KeptEntry, Skipped, Air>;
+              SaidThin, Places, CountsLost, KeptEntry, Skipped, Air, SaidBarred>;
 using RunRecords = RecordSet<SiteFault, RelayFigures, HarnessLag, BlackoutOfOne, PowerCut, Remark>;
 
 }  // namespace sidelink::lab::record

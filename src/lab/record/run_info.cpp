@@ -51,6 +51,13 @@ json describe(const RunInfo& run) {
       {"weeks", run.weeks},
       {"day_every_us", run.day_every.count()},
       {"days_from_us", run.days_from.count()},
+      {"limits",
+       {{"car_bytes", run.limits.car_bytes},
+        {"total_bytes", run.limits.total_bytes},
+        {"stopped", run.limits.stopped},
+        {"stopped_from_us", run.limits.stopped_from.time_since_epoch().count()},
+        {"stopped_until_us", run.limits.stopped_until.time_since_epoch().count()},
+        {"month_until_us", run.limits.month_until.time_since_epoch().count()}}},
       {"neighbours", run.neighbours},
       {"groups", groups},
       {"convoys", convoys}};
@@ -80,6 +87,13 @@ RunInfo interpret(const json& in) {
   run.weeks = in.value("weeks", run.weeks);
   run.day_every = Duration{in.value("day_every_us", int64_t{})};
   run.days_from = Duration{in.value("days_from_us", int64_t{})};
+  if (const json limits = in.value("limits", json()); !limits.is_null())
+    run.limits = {limits.at("car_bytes"),
+                  limits.at("total_bytes"),
+                  limits.at("stopped"),
+                  Instant{span(limits.at("stopped_from_us"))},
+                  Instant{span(limits.at("stopped_until_us"))},
+                  Instant{span(limits.at("month_until_us"))}};
   run.has_all_feedback = in.at("version") >= 5;
   return run;
 }

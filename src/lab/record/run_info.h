@@ -45,6 +45,18 @@ struct ConvoyInfo {
   bool urgent = false;               // its viewers' wishes
 };
 
+// Sizes are 0 where there is no limit.
+struct LimitsInfo {
+  int64_t car_bytes = 0;
+  int64_t total_bytes = 0;
+  std::vector<CarId> stopped{};
+  Instant stopped_from{};  // when the relays got those settings
+  Instant stopped_until{};
+  Instant month_until = kNever;  // until then, no two clocks can have started another month
+
+  bool any() const { return car_bytes > 0 || total_bytes > 0 || stopped_from != Instant{}; }
+};
+
 struct RunInfo {
   std::string mode;      // "sim" or "run"
   std::string scenario;  // its name, for the report
@@ -64,6 +76,7 @@ struct RunInfo {
   Duration day_every{};                   // how often they skip one, if that is on record
   Duration days_from{};
   bool has_all_feedback = true;  // before version 5, plain feedback was kept only on shared channels
+  LimitsInfo limits{};
 };
 
 // Starts a run's records: makes the folder, removes any earlier run's records and verdict, and writes

@@ -49,6 +49,7 @@ Result<> write_times(const Scenario& scenario, const std::filesystem::path& fold
 
 Result<std::unique_ptr<Supervisor>> Supervisor::start(node::EventLoop& loop, const Scenario& scenario,
                                                       Options options, OnEnd on_end) {
+  if (scenario.limits.any()) return fail("only `sidelink sim` can run a scenario that has [limits]");
   if (scenario.city.day_s > 0 || std::ranges::count(scenario.events, Fault::kRetire, &Event::fault) > 0 ||
       std::ranges::any_of(scenario.events, &Event::rolls_back_a_car))
     return fail("`retire`, `day_s` and a car's `disk` work only under `sidelink sim`");

@@ -41,6 +41,13 @@ void visit_city(auto& city, auto&& key) {
   key("days_from_s", city.days_from_s, kSeconds);
 }
 
+void visit_limits(auto& limits, auto&& key) {
+  key("car_bytes", limits.car_bytes, Limits{0, UINT32_MAX});
+  key("total_bytes", limits.total_bytes, Limits{0, UINT32_MAX});
+  key("stopped_share", limits.stopped_share, kShare);
+  key("stopped_s", limits.stopped_s, kSeconds);
+}
+
 void visit_video(auto& video, auto&& key) {
   key("bitrate_mbps", video.bitrate_mbps, Limits{0.001, 1000});
   key("fps", video.fps, Limits{1, 1000});

@@ -317,6 +317,8 @@ Result<Scenario> load_scenario(const std::filesystem::path& file, const Override
   visit_city(scenario.city, KeyReader(city));
   if (top->ok() && scenario.city.sites % scenario.city.metros != 0)
     city.reject("metros", "must divide the number of sites");
+  const TomlTable limits = top->table("limits");
+  visit_limits(scenario.limits, KeyReader(limits));
   read_groups(*top, scenario);
   if (top->ok()) {
     for (const TomlTable& table : top->tables("events")) add_with_repeats(table, scenario);

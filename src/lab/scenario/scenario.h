@@ -309,6 +309,16 @@ struct PolicyOptions {
   std::vector<std::string> settings;
 };
 
+// What an operator has set. Only the simulator has these.
+struct LimitsSpec {
+  uint32_t car_bytes = 0;  // a month; 0 for none, and likewise the next
+  uint32_t total_bytes = 0;
+  double stopped_share = 0;  // of the cars, which get `repair = false`
+  Range stopped_s;           // from when, and until when
+
+  bool any() const { return car_bytes > 0 || total_bytes > 0 || stopped_share > 0; }
+};
+
 struct Scenario {
   std::string name;  // the file's stem
   uint64_t seed = 1;
@@ -318,6 +328,7 @@ struct Scenario {
   std::vector<Group> groups{Group{}};
   std::vector<Event> events;  // by `at`
   PolicyOptions policy;
+  LimitsSpec limits;
 
   RunTime duration() const { return from_seconds(duration_s); }
   uint32_t convoy_count() const;

@@ -20,4 +20,9 @@ std::chrono::seconds relay_clock_error(const Scenario& scenario, SiteId site, Ru
 // How many cars' and relays' wall clocks may at some time be over a second off.
 uint32_t wrong_clock_count(const Scenario& scenario);
 
+inline WallTime simulated_time(const Scenario& scenario, RunTime now) {
+  return simulated_start(scenario) + days_skipped(scenario, now) +
+         std::chrono::floor<std::chrono::seconds>(now);
+}
+
 }  // namespace sidelink::lab

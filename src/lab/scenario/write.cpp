@@ -106,6 +106,10 @@ std::string to_toml(const Scenario& scenario) {
   key("direct_resend", scenario.policy.direct_resend);
   key.heading("[city]");
   visit_city(scenario.city, key);
+  if (scenario.limits.any()) {
+    key.heading("[limits]");
+    visit_limits(scenario.limits, key);
+  }
   for (const Group& group : scenario.groups) write_group(group, key);
   for (const Event& event : scenario.events) write_event(event, key);
   return out;

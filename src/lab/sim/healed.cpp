@@ -57,7 +57,8 @@ class HealedViewing {
     if (whole_ >= kWholeFramesMin && shown_ < whole_ / 2)
       return "shows under half of the frames that arrive whole";
     if (check::says_thin(convoy_, *viewing_.stream)) return nullptr;  // it may send nothing over cellular
-    if (viewing_.first_shown > from_) return nullptr;                 // a burst may have kept it from joining
+    if (was_barred(viewing_.receiver) || was_barred(viewing_.stream->sender)) return nullptr;
+    if (viewing_.first_shown > from_) return nullptr;  // a burst may have kept it from joining
     const auto acknowledges = [](const MeteredDatagram& datagram) { return datagram.report.has_value(); };
     if (!heard(viewing_.stream->sender, acknowledges)) return "its sender gets no ledger acknowledgement";
     // In a burst the receiver may rightly have run out of credit.
@@ -74,6 +75,12 @@ class HealedViewing {
   }
 
  private:
+  bool was_barred(CarId car) const {
+    return std::ranges::any_of(check::bars_of(convoy_, car), [&](const check::Barred& span) {
+      return span.from < viewing_.until && span.until > from_ - kRecoveryTime;
+    });
+  }
+
   // In a chain a car's heartbeats serve all its streams, so the whole convoy's datagrams count.
   bool any(const auto& matches) const {
     return std::ranges::any_of(convoy_.all<MeteredDatagram>(), [&](const MeteredDatagram& datagram) {

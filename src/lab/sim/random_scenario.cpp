@@ -7,6 +7,7 @@
 #include "lab/sim/ledger_stories.h"
 #include "lab/sim/metro_stories.h"
 #include "lab/sim/weeks_stories.h"
+#include "wire/month.h"
 
 namespace sidelink::lab::sim {
 namespace {
@@ -356,5 +357,22 @@ class RandomScenario {
 }  // namespace
 
 Scenario random_scenario(uint64_t seed) { return RandomScenario(seed).draw(); }
+
+Scenario with_drawn_limits(Scenario scenario, double chance) {
+  const Dice dice = Dice(scenario.seed).of("limits");
+  if (!dice.of("any").chance(chance)) return scenario;
+  LimitsSpec& limits = scenario.limits;
+  if (dice.of("has own").chance(0.6))
+    limits.car_bytes = wire::reserve_in_limit(0) + dice.of("own").below(250'000);
+  if (dice.of("has total").chance(0.4))
+    limits.total_bytes = 1 + dice.of("total").below(200'000) * scenario.car_count();
+  // Most runs cross into a new month, which would lift a limit before it has had time to be passed.
+  if (dice.of("one month").chance(0.6)) scenario.midnight_at = 1h;
+  if (limits.any() && !dice.of("stops").chance(0.4)) return scenario;
+  limits.stopped_share = 0.5;
+  limits.stopped_s.low = std::ceil(dice.of("from").unit() * scenario.duration_s / 2);
+  limits.stopped_s.high = limits.stopped_s.low + std::ceil(dice.of("for").unit() * scenario.duration_s / 2);
+  return scenario;
+}
 
 }  // namespace sidelink::lab::sim

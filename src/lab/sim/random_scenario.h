@@ -11,5 +11,8 @@ namespace sidelink::lab::sim {
 inline constexpr Duration kHealedTime = 7s;
 
 Scenario random_scenario(uint64_t seed);
+// With that chance, it gets limits or stops. They are far smaller than an operator may set, so that a run of
+// half a minute meets them.
+Scenario with_drawn_limits(Scenario scenario, double chance);
 
 }  // namespace sidelink::lab::sim

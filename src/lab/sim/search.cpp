@@ -13,7 +13,6 @@
 #include "lab/check/check.h"
 #include "lab/record/block_file.h"
 #include "lab/scenario/file.h"
-#include "lab/sim/drawn_limits.h"
 #include "lab/sim/healed.h"
 #include "lab/sim/huge_pages.h"
 #include "lab/sim/random_scenario.h"
@@ -27,6 +26,7 @@ namespace fs = std::filesystem;
 
 constexpr rlim_t kCpuSecondsMax = 120;
 constexpr uint64_t kRecordsKept = 50;  // later failures keep only their scenario and cause
+constexpr double kLimitedShare = 0.25;
 constexpr const char* kScenarioFile = "scenario.toml";
 constexpr const char* kCauseFile = "cause.txt";
 constexpr const char* kCasesFile =
@@ -39,26 +39,12 @@ struct Trial {
   bool unavoidable = false;
 };
 
-Result<Trial> try_with_limits(const Scenario& scenario, const fs::path& folder) {
-  const DrawnLimits limits(scenario);
-  const Result<Outcome> outcome = simulate(scenario, {.folder = folder, .threads = 1, .limits = &limits});
-  if (!outcome) return fail(outcome.error());
-  std::string cause = outcome->unsettled ? "healed: " + outcome->unsettled->message + "\n" : "";
-  const Result<check::Judgement> judgement =
-      check::judge(folder, 1, [&](const check::Convoy& convoy) { cause += limits.breaches(convoy); });
-  if (!judgement) return fail(judgement.error());
-  for (const auto& each : judgement->summary["violation_details"]) {
-    if (each["promise"] != "failover") cause += each.dump() + "\n";
-  }
-  return Trial{cause.empty() ? "" : limits.describe() + cause};
-}
-
 // The scenario goes through its file, so that the file repeats the run.
 Result<Trial> try_seed(uint64_t seed, const fs::path& folder, const SearchOptions& options) {
-  std::ofstream(folder / kScenarioFile) << to_toml(random_scenario(seed));
+  std::ofstream(folder / kScenarioFile)
+      << to_toml(with_drawn_limits(random_scenario(seed), options.limits ? 1 : kLimitedShare));
   const Result<Scenario> scenario = load_scenario(folder / kScenarioFile, options.overrides);
   if (!scenario) return fail(scenario.error());
-  if (options.limits) return try_with_limits(*scenario, folder);
   const Result<Outcome> outcome = simulate(*scenario, {.folder = folder, .threads = 1});
   if (!outcome) return fail(outcome.error());
   std::string stalls;

@@ -27,9 +27,7 @@ struct SearchOptions {
   Overrides overrides;  // of what each seed draws, with no seed or duration
   std::function<void(uint64_t finished)> progress;
   std::function<void(const Finding&)> found;
-  // Each seed also draws monthly limits and stops. The checker cannot tell those from a failed repair path,
-  // so promise 5 is then not judged.
-  bool limits = false;
+  bool limits = false;  // every seed draws monthly limits or stops, and not only a quarter
 };
 
 struct CaseCount {

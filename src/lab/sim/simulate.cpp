@@ -6,8 +6,8 @@
 #include "lab/scenario/draw.h"
 #include "lab/sim/closer.h"
 #include "lab/sim/convoy_partition.h"
-#include "lab/sim/drawn_limits.h"
 #include "lab/sim/huge_pages.h"
+#include "lab/sim/limit_keeper.h"
 #include "lab/sim/site_partition.h"
 #include "lab/sim/thread_team.h"
 #include "lab/world/ledger_audit.h"
@@ -151,8 +151,8 @@ class Simulation {
   }
 
   void keep_limits() {
-    if (options_.limits == nullptr) return;
-    if (!limit_keeper_) limit_keeper_.emplace(*options_.limits, scenario_, world_.product);
+    if (!scenario_.limits.any()) return;
+    if (!limit_keeper_) limit_keeper_.emplace(run_info(scenario_, "sim").limits, scenario_, world_.product);
     std::vector<RelayMachine*> relays(sites_.size());
     std::ranges::transform(sites_, relays.begin(), [](const auto& site) { return &site->machine(); });
     limit_keeper_->take_turn(now_, relays, audit_->layout(), ask_any_site());

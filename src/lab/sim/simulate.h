@@ -11,14 +11,11 @@
 
 namespace sidelink::lab::sim {
 
-struct DrawnLimits;
-
 struct Options {
   std::filesystem::path folder;
   unsigned threads = 0;  // 0: as many as the scenario can keep busy
   // Called each virtual second. Past the duration, the run is settling.
   std::function<void(RunTime)> progress;
-  const DrawnLimits* limits = nullptr;
 };
 
 struct Outcome {

@@ -115,6 +115,13 @@ void EmulatedCar::note_if_thin() {
     context_.recorder.add(record::SaidThin{recorded(context_.host.now()), context_.plan.id});
 }
 
+void EmulatedCar::note_bar() {
+  static_assert(raw(record::Bar::kTotalUnknown) == raw(car::Bar::kPoolUnheard));
+  const auto bar = static_cast<record::Bar>(car()->month().bar());
+  if (std::exchange(bar_, bar) != bar)
+    context_.recorder.add(record::SaidBarred{recorded(context_.host.now()), context_.plan.id, bar});
+}
+
 void EmulatedCar::show(const ReceivedFrame& frame) {
   note_if_thin();
   EmulatedScreen& screen = screen_of(frame.sender);
@@ -170,6 +177,7 @@ RunTime EmulatedCar::advance() {
   if (process_->due() <= recorded(now)) process_->run();
   if (camera_wake_ <= now) run_camera();
   if (camera_) refusals_.look(car()->counters(), context_.plan.id, recorded(now), context_.recorder);
+  if (context_.scenario.limits.any()) note_bar();
   if (store_wake_ <= now) store_entries(now);
   return std::max(now + 1us,
                   std::min({process_->due().time_since_epoch(), camera_wake_, screens_wake_, store_wake_}));

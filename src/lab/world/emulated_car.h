@@ -47,6 +47,7 @@ class EmulatedCar final : public CarPort {
   void show(const ReceivedFrame& frame);
   void run_screens(RunTime now);
   void note_if_thin();
+  void note_bar();
   void run_camera();
   void tell_site(SiteId site);
   void store_entries(RunTime now);
@@ -72,8 +73,9 @@ class EmulatedCar final : public CarPort {
   std::optional<Error> error_;
   std::map<const Event*, DiskCopy> old_states_;  // for each rollback that is still to come
   std::vector<record::CountsLost> counts_lost_;
-  Bytes spares_;              // as stored
-  std::vector<Bytes> slips_;  // likewise, if there are any
+  Bytes spares_;                          // as stored
+  std::vector<Bytes> slips_;              // likewise, if there are any
+  record::Bar bar_ = record::Bar::kNone;  // as last recorded
   Bytes month_;
 };
 

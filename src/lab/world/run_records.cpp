@@ -2,9 +2,11 @@
 
 #include <cmath>
 
+#include "lab/scenario/draw.h"
 #include "lab/scenario/plan.h"
 #include "lab/scenario/wall_clocks.h"
 #include "lab/world/interfaces.h"
+#include "wire/month.h"
 
 namespace sidelink::lab {
 namespace {
@@ -89,6 +91,26 @@ std::string describe(const Scenario& scenario, const Group& group) {
   return words;
 }
 
+// The relays get new settings at whole seconds. Two clocks that are wrong alike can start a month.
+record::LimitsInfo limits_of(const Scenario& scenario) {
+  const LimitsSpec& spec = scenario.limits;
+  const auto month_at = [&](RunTime time) { return wire::month_of(simulated_time(scenario, time)); };
+  record::LimitsInfo limits{
+      .car_bytes = spec.car_bytes,
+      .total_bytes = spec.total_bytes,
+      .stopped_from = recorded(from_seconds(std::max(1.0, std::ceil(spec.stopped_s.low)))),
+      .stopped_until = recorded(from_seconds(std::ceil(spec.stopped_s.high))),
+      .month_until = wrong_clock_count(scenario) < 2 ? kNever : Instant{}};
+  for (RunTime time{}; time < scenario.duration() + 1min && limits.month_until == kNever; time += 1s) {
+    if (month_at(time + kClocksAgreeWithin) != month_at(0s)) limits.month_until = recorded(time);
+  }
+  for (uint32_t car = 1; spec.stopped_share > 0 && car <= scenario.car_count(); ++car) {
+    if (Dice(scenario.seed).of("stopped")[car].chance(spec.stopped_share))
+      limits.stopped.push_back(CarId{car});
+  }
+  return limits;
+}
+
 }  // namespace
 
 record::RunInfo run_info(const Scenario& scenario, const std::string& mode) {
@@ -102,6 +124,7 @@ record::RunInfo run_info(const Scenario& scenario, const std::string& mode) {
                        .backhaul_delay = scenario.city.backhaul_delay(),
                        .cell_uplink_mbps = scenario.city.cell_uplink_mbps};
   if (mode == "sim") info.wall_at_start = simulated_start(scenario);
+  if (scenario.limits.any()) info.limits = limits_of(scenario);
   info.wrong_clocks = wrong_clock_count(scenario);
   info.weeks = scenario.city.day_s > 0;
   info.day_every = from_seconds(scenario.city.day_s);
