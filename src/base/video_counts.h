@@ -34,9 +34,9 @@ struct Video {
   uint64_t dark_camera = 0;
   uint64_t dark_display = 0;  // the viewer's own computer or screen
   uint64_t nobody_ahead = 0;  // the car ahead was asked for, and there was none to choose
-  // Each unit of those times, multiplied by its minute of the UTC day, from 1. Divided by their sum, it says
-  // when the middle of the view was.
-  uint64_t view_minutes = 0;
+  // When those times began: kViewBegan and the minute of the UTC day. It is set once, and a sum of two is no
+  // such number.
+  uint64_t view_began = 0;
 
   friend bool operator==(const Video&, const Video&) = default;
 };
@@ -62,10 +62,11 @@ inline constexpr std::array kVideoCounts{&Video::due,
                                          &Video::dark_camera,
                                          &Video::dark_display,
                                          &Video::nobody_ahead,
-                                         &Video::view_minutes};
+                                         &Video::view_began};
 // Release 0.2.0 had only the first ones.
 inline constexpr size_t kVideoCountsOfFormat2 = 4;
 
+inline constexpr uint64_t kViewBegan = 2048;
 inline constexpr std::chrono::milliseconds kViewTimeUnit{100};
 inline constexpr std::array kViewTimes{&Video::view_shown,   &Video::dark_loss,         &Video::dark_unheard,
                                        &Video::dark_refused, &Video::dark_full_channel, &Video::dark_camera,

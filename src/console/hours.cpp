@@ -11,15 +11,16 @@ using std::chrono::floor;
 using std::chrono::hours;
 using std::chrono::seconds;
 
-// A view's middle is known only to the minute, so a shorter part of it is not put in another hour.
+// A view's start is known only to the minute, so a shorter part of it is not put in another hour.
 constexpr seconds kPartMin = 1min;
 
-// Its minutes count from 1, and each stands for its own middle.
-std::optional<WallTime> middle_of(const Video& video, Day day) {
-  const uint64_t time = view_time_of(video);
-  if (time == 0 || video.view_minutes < time || video.view_minutes > time * (24h / 1min)) return {};
-  return day +
-         seconds(std::llround(60 * static_cast<double>(video.view_minutes) / static_cast<double>(time)) - 30);
+// The middle of that minute.
+std::optional<WallTime> start_of(const ledger::BillLine& line) {
+  if (same_stream(line.stream, wire::kManyStreams) || day_of(line.stream) != line.day) return {};
+  if (wire::is_no_stream(line.stream)) return line.day + hours(wire::hour_of_no_stream(line.stream));
+  const uint64_t minute = line.video.view_began - kViewBegan;
+  return minute < 24h / 1min ? std::optional(line.day + static_cast<int64_t>(minute) * 1min + 30s)
+                             : std::nullopt;
 }
 
 // The parts add up to the whole, since each is what the hours so far lack of their share.
@@ -43,26 +44,25 @@ void share_out(const Timeline::View& view, std::map<WallTime, Timeline::Hour>& b
 }  // namespace
 
 Timeline timeline_of(const std::vector<ledger::BillLine>& lines) {
-  std::map<std::pair<Day, StreamId>, Video> streams;
-  for (const ledger::BillLine& line : lines) streams[{line.day, line.stream}] += line.video;
+  std::map<StreamId, WallTime> streams;
+  for (const ledger::BillLine& line : lines) {
+    if (const std::optional<WallTime> start = start_of(line)) streams.try_emplace(line.stream, *start);
+  }
   Timeline timeline;
   for (const ledger::BillLine& line : lines) {
     const uint64_t time = view_time_of(line.video);
     if (time == 0 && line.video.due == 0) continue;
+    std::optional<WallTime> start = start_of(line);
     // A short stay at a site can have frames and none of the time.
-    const auto middle = middle_of(time > 0 ? line.video : streams.at({line.day, line.stream}), line.day);
-    if (!middle || day_of(line.stream) != line.day || same_stream(line.stream, wire::kManyStreams)) {
+    if (!start && time == 0 && streams.contains(line.stream)) start = streams.at(line.stream);
+    if (!start) {
       timeline.untimed += line.video;
       continue;
     }
-    Timeline::View view{.site = line.site, .video = line.video};
-    if (wire::is_no_stream(line.stream)) {
-      view.began = floor<hours>(*middle);
-      view.ended = view.began + 1h;
-    } else {
-      const seconds half = std::min<seconds>(floor<seconds>(time * kViewTimeUnit / 2), 12h);
-      view.began = std::max<WallTime>(*middle - half, line.day);
-      view.ended = std::min<WallTime>(*middle + half, line.day + 24h);
+    Timeline::View view{*start, *start + 1h, line.site, {}, line.video};
+    if (!wire::is_no_stream(line.stream)) {
+      const auto length = floor<seconds>(std::min<uint64_t>(time, 24h / kViewTimeUnit) * kViewTimeUnit);
+      view.ended = std::min<WallTime>(*start + length, day_of(*start) + 24h);
       view.stream = line.stream;
     }
     share_out(timeline.views.emplace_back(view), timeline.hours);

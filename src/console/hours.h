@@ -20,7 +20,8 @@ struct Timeline {
 
   std::vector<View> views;
   std::map<WallTime, Hour> hours;
-  Video untimed;  // from a release that told no times, or reported after its day was closed
+  Video untimed;  // from a release that told no times, or reported after its day was closed, or restarted in
+                  // the view
 };
 
 Timeline timeline_of(const std::vector<ledger::BillLine>& lines);

@@ -41,6 +41,9 @@ inline constexpr size_t kReportEntriesMax = 16;
 inline constexpr StreamId kManyStreams = make_stream_id(Day{}, UINT64_MAX);
 // Other time outside any stream is kept apart for each hour of the UTC day.
 constexpr StreamId no_stream_in(int64_t hour) { return StreamId{raw(kManyStreams) - 24 + hour}; }
+constexpr int64_t hour_of_no_stream(StreamId stream) {
+  return raw(on_day(stream, Day{})) - raw(no_stream_in(0));
+}
 constexpr bool is_no_stream(StreamId stream) { return on_day(stream, Day{}) >= no_stream_in(0); }
 
 using ReportNumber = uint16_t;

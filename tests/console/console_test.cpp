@@ -346,20 +346,20 @@ TEST(Forecasts, LeaveOutTheDayOnWhichAFleetBegan) {
   EXPECT_EQ(forecast_of({}, month, kToday).bytes, 0);
 }
 
-ledger::BillLine view_at(minutes middle, seconds span, StreamId stream = StreamId{5}) {
+ledger::BillLine view_at(minutes start, seconds span, StreamId stream = StreamId{5}) {
   const uint64_t time = span / kViewTimeUnit;
   return {.stream = on_day(stream, kToday),
           .day = kToday,
-          .video = {.due = 3 * time, .view_shown = time, .view_minutes = time * (middle.count() + 1)}};
+          .video = {.due = 3 * time, .view_shown = time, .view_began = kViewBegan + start.count()}};
 }
 
 TEST(Hours, AViewThatCrossesAnHourIsSharedOutAndSaysSo) {
   ledger::BillLine late = view_at(1h, 5s);
   late.day += days(1);
-  const Timeline timeline = timeline_of({view_at(8h + 59min, 50s), view_at(12h + 10min, 1h),
+  const Timeline timeline = timeline_of({view_at(8h + 59min, 50s), view_at(11h + 40min, 1h),
                                          view_at(20h + 1min, 40min, wire::no_stream_in(20)), late});
   ASSERT_EQ(timeline.hours.size(), 4);
-  EXPECT_EQ(timeline.views.front().began, kToday + 8h + 59min + 5s);
+  EXPECT_EQ(timeline.views.front().began, kToday + 8h + 59min + 30s);
   EXPECT_FALSE(timeline.hours.at(kToday + 8h).shared_out);
   EXPECT_TRUE(timeline.hours.at(kToday + 11h).shared_out);
   EXPECT_EQ(timeline.hours.at(kToday + 11h).video.view_shown, 11'700);

@@ -11,7 +11,7 @@ from urllib.error import HTTPError
 
 from browser import BrowserTest
 from fleet import GENERATED, SIDELINK, FleetTest, free_port, until, watching
-from jsonschema import Draft202012Validator
+from jsonschema import Draft202012Validator  # type: ignore[import]
 from lossy_radio import lossy_radio
 from selenium.webdriver.common.by import By
 
@@ -156,7 +156,7 @@ class Console(FleetTest, BrowserTest):
         (self.folder / "token").write_text("short")
         self.assertIn("at least 20", self.sidelink("console", *token, expect=2))
         (self.folder / "token").write_text(f"\ufeff{TOKEN}\r\n")
-        for some in ([], token, tls):
+        for some in (token[:0], token, tls):
             self.assertIn("beyond loopback", self.sidelink("console", "--listen=0.0.0.0:0", *some, expect=2))
         self.assertIn("cert.pem: is not that", self.sidelink("console", *tls[:3], "cert.pem", expect=2))
         self.context.load_verify_locations(self.folder / "cert.pem")

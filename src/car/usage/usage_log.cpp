@@ -42,11 +42,9 @@ uint64_t sum_of(const auto& totals) {
   return sum;
 }
 
-uint64_t times_of(const Video& video) { return view_time_of(video) + video.view_minutes; }
-
 Video without_times(Video video) {
   for (const auto count : kViewTimes) video.*count = 0;
-  video.view_minutes = 0;
+  video.view_began = 0;
   return video;
 }
 
@@ -203,19 +201,22 @@ std::optional<wire::ReportEntry> UsageLog::unsaved_video(StreamId stream) const 
 
 void UsageLog::file_video(StreamId stream, Video video) {
   const WallTime time = context_.calendar.agreed().value_or(context_.wall);
-  if (day_of(time) == today()) {
-    video.view_minutes = view_time_of(video) * ((time - today()) / 1min + 1);
-    if (stream == wire::kManyStreams) stream = wire::no_stream_in((time - today()) / 1h);
-  }
+  const bool is_timed = day_of(time) == today() && view_time_of(video) > 0;
+  if (is_timed && stream == wire::kManyStreams) stream = wire::no_stream_in((time - today()) / 1h);
   const EntryKey key = video_key_of(stream);
-  const bool own_leg = totals_.size() < kTotalsWithVideoMax || find(key) != nullptr;
+  const Totals* known = find(key);
+  const bool own_leg = totals_.size() < kTotalsWithVideoMax || known != nullptr;
+  if (is_timed && own_leg && (known == nullptr || known->video.view_began == 0)) {
+    const auto began = time - today() - static_cast<int64_t>(view_time_of(video)) * kViewTimeUnit;
+    video.view_began = kViewBegan + std::max<int64_t>(began / 1min, 0);
+  }
   add({.key = own_leg ? key : key_of(on_day(wire::kManyStreams, today()), key.site), .video = video});
 }
 
 wire::ReportEntry UsageLog::entry_of(const EntryKey& key, const Totals& totals) const {
   const auto writer = key.writer == context_.writer ? std::nullopt : std::optional(key.writer);
-  const Video video =
-      times_of(totals.video) == totals.times_saved ? without_times(totals.video) : totals.video;
+  Video video = view_time_of(totals.video) == totals.times_saved ? without_times(totals.video) : totals.video;
+  video.view_began = totals.video.view_began - totals.began_saved;
   return {key.stream, key.site, writer, totals.up, totals.down, video};
 }
 
@@ -409,9 +410,12 @@ void UsageLog::note_saved(const wire::Reply& reply) {
     relay_counts_.note_saved(key, entry.down);
     const auto found = totals_.find(key);
     if (found == totals_.end()) continue;
-    const uint64_t times = times_of(entry.video);
+    const uint64_t times = view_time_of(entry.video);
     found->second.times_saved = std::max(found->second.times_saved, times);
-    found->second.saved = std::max(found->second.saved, sum_of(entry) - times + found->second.times_saved);
+    found->second.began_saved = std::max(found->second.began_saved, entry.video.view_began);
+    const uint64_t left_out =
+        found->second.times_saved - times + found->second.began_saved - entry.video.view_began;
+    found->second.saved = std::max(found->second.saved, sum_of(entry) + left_out);
     found->second.bytes_saved = std::max(found->second.bytes_saved, entry.up + entry.down);
     put_away(found);
   }

@@ -96,6 +96,7 @@ class UsageLog {
     uint64_t saved = 0;  // sum_of() the totals that were last acknowledged
     uint64_t bytes_saved = 0;
     uint64_t times_saved = 0;  // of views. They grow seldom, and reports leave them out meanwhile
+    uint64_t began_saved = 0;  // likewise
     Instant last_use;
     std::map<SiteId, Told> told;
   };
