@@ -19,8 +19,8 @@ std::optional<WallTime> start_of(const ledger::BillLine& line) {
   if (same_stream(line.stream, wire::kManyStreams) || day_of(line.stream) != line.day) return {};
   if (wire::is_no_stream(line.stream)) return line.day + hours(wire::hour_of_no_stream(line.stream));
   const uint64_t minute = line.video.view_began - kViewBegan;
-  return minute < 24h / 1min ? std::optional(line.day + static_cast<int64_t>(minute) * 1min + 30s)
-                             : std::nullopt;
+  return minute < uint64_t{24h / 1min} ? std::optional(line.day + static_cast<int64_t>(minute) * 1min + 30s)
+                                       : std::nullopt;
 }
 
 // The parts add up to the whole, since each is what the hours so far lack of their share.
