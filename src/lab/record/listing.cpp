@@ -45,6 +45,8 @@ constexpr std::array kRecordNames{"source_started",
                                   "kept_entry",
                                   "skipped",
                                   "air",
+                                  "scene",
+                                  "picked",
                                   "said_barred"};
 
 template <typename Kind, size_t N>
@@ -58,6 +60,8 @@ struct Describer {
     return value;
   }
 
+  static Json of(double value) { return value; }
+  static Json of(const std::string& text) { return text; }
   static Json of(Duration span) { return to_seconds(span); }
   static Json of(Instant at) { return at == kNever ? Json() : of(at.time_since_epoch()); }
   static Json of(CarTrouble trouble) { return name_of(trouble); }

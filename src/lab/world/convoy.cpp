@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "lab/world/product.h"
 #include "lab/world/shared_radio.h"
 #include "wire/format.h"
 
@@ -57,6 +58,7 @@ EmulatedConvoy::EmulatedConvoy(const Scenario& scenario, uint32_t index, Network
     : scenario_(scenario),
       group_(scenario.groups[group_of(scenario, index)]),
       plan_(plan_convoy(scenario, index)),
+      veil_(fleet_of(scenario).radio().value()),
       network_(network),
       sites_(sites),
       recorder_(recorder),
@@ -86,6 +88,10 @@ void EmulatedConvoy::record_plan() {
       recorder_.add(
           record::CarFault{recorded(event->at), car.id, trouble_of(event->fault), recorded(event->until)});
     for (uint32_t sender = 0; sender < position; ++sender) {
+      // At a corner the car records its own choices, but cannot record its death.
+      for (const Event* kill : car.faults)
+        if (group_.corner && kill->fault == Fault::kKillCar)
+          recorder_.add(record::Watching{recorded(kill->at), car.id, plan_.cars[sender].id, false});
       for (const Span& span : watch_spans(plan_, position, sender)) {
         recorder_.add(record::Watching{recorded(span.from), car.id, plan_.cars[sender].id, true});
         recorder_.add(record::Watching{recorded(span.until), car.id, plan_.cars[sender].id, false});
@@ -181,8 +187,8 @@ void EmulatedConvoy::broadcast(uint32_t position, RunTime sent, ByteView datagra
                                Receive receive) {
   const uint32_t payload = store(datagram);
   absl::InlinedVector<record::DirectFate, 2 * kReceiversMax> fates;
-  const uint32_t last = std::min<uint32_t>(position + group_.receivers, seats_.size() - 1);
-  for (uint32_t to = position - std::min(position, group_.receivers); to <= last; ++to) {
+  const uint32_t last = std::min<uint32_t>(position + group_.reach(), seats_.size() - 1);
+  for (uint32_t to = position - std::min(position, group_.reach()); to <= last; ++to) {
     if (to == position) continue;
     const DirectChannel::Reception reception = receive(to);
     const Due delivery{Due::Kind::kDirect, static_cast<uint8_t>(to), kNoSite, payload};
@@ -192,7 +198,13 @@ void EmulatedConvoy::broadcast(uint32_t position, RunTime sent, ByteView datagra
                      channel_.conditions().in_burst(position, to, on_air)});
   }
   if (payloads_[payload].deliveries == 0) payloads_free_.push_back(payload);
-  recorder_.direct(recorded(sent), plan_.cars[position].id, datagram, fates);
+  recorder_.direct(recorded(sent), plan_.cars[position].id, unveiled(datagram), fates);
+}
+
+ByteView EmulatedConvoy::unveiled(ByteView datagram) {
+  lifted_.assign(datagram.begin(), datagram.end());
+  veil_.lift(lifted_);
+  return lifted_;
 }
 
 void EmulatedConvoy::car_sent_direct(uint32_t position, RunTime sent, ByteView datagram) {

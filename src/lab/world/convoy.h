@@ -13,6 +13,7 @@
 #include "lab/record/recorder.h"
 #include "lab/world/agenda.h"
 #include "lab/world/interfaces.h"
+#include "wire/veil.h"
 
 namespace sidelink::lab {
 
@@ -42,14 +43,14 @@ class EmulatedConvoy {
 
   // On a shared channel, the SharedRadio carries the direct datagrams, and makes these calls.
   void share(SharedRadio& radio) { shared_radio_ = &radio; }
-  bool are_linked(uint32_t a, uint32_t b) const {
-    return std::max(a, b) - std::min(a, b) <= group_.receivers;
-  }
+  bool are_linked(uint32_t a, uint32_t b) const { return std::max(a, b) - std::min(a, b) <= group_.reach(); }
   double loss_chance(uint32_t position, RunTime time);  // on the street, between that car and its neighbour
   bool lost(uint32_t from, uint32_t to, RunTime time) { return channel_.conditions().lost(from, to, time); }
   // `heard` says for each position when it would arrive but for the street, or kEndOfTime.
   void aired(uint32_t position, RunTime sent, ByteView datagram, RunTime on_air,
              std::span<const RunTime> heard);
+  // As the fleet's cars read it, for the meter. It holds until the next call.
+  ByteView unveiled(ByteView datagram);
   void overhear(uint32_t position, RunTime arrival, ByteView datagram);  // the meter does not see this
 
   // `entered` is from Cells::carry_down. It may lie up to the least leg delay in the past.
@@ -126,6 +127,8 @@ class EmulatedConvoy {
   const Scenario& scenario_;
   const Group& group_;
   ConvoyPlan plan_;
+  wire::Veil veil_;
+  Bytes lifted_;
   Network& network_;
   std::span<SiteShare> sites_;
   record::Recorder& recorder_;

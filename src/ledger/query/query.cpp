@@ -11,6 +11,7 @@
 #include "ledger/query/aside.h"
 #include "ledger/query/bill.h"
 #include "ledger/query/live_legs.h"
+#include "ledger/query/progress.h"
 #include "ledger/query/read.h"
 
 namespace sidelink::ledger {
@@ -143,7 +144,9 @@ Result<std::vector<Answer>> ask_majority(const Layout& layout, const Question& q
     std::optional<Question> readdressed;
     if (question.layout != epoch.ledger || question.epoch != epoch.number)
       readdressed = addressed(epoch, question);
-    for (const wire::Site* newcomer : layout.newcomers(question.shard, epoch.homes)) {
+    // Three homes start only all together, but four may do without one.
+    const auto heard_at_start = layout.moves_by_all(epoch.homes) ? Layout::Heard::kAll : Layout::Heard::kSome;
+    for (const wire::Site* newcomer : layout.newcomers(question.shard, epoch.homes, heard_at_start)) {
       if (!readdressed) readdressed = question;
       const WallTime made{std::chrono::seconds(newcomer->key_serial)};
       readdressed->outgrown = std::min(readdressed->outgrown.value_or(made), made);
@@ -307,6 +310,13 @@ Result<> for_each_shard(const Filter& filter, size_t threads, const std::functio
   Result<> all = work_on();
   for (Aside<Result<>>& other : others) all = all.and_then([&] { return other.get(); });
   return all;
+}
+
+Result<> for_each_shard(const char* doing, const Filter& filter, size_t threads,
+                        const std::function<Result<>(Shard)>& work) {
+  Progress progress(doing, filter.car ? ShardSet(1) : ~filter.left_out);
+  return for_each_shard(filter, threads,
+                        [&](Shard shard) { return work(shard).map([&] { progress.note_shard_done(); }); });
 }
 
 Result<std::vector<RowKey>> list_car_days(const Layout& layout, Question question, const AskSite& ask) {
