@@ -29,7 +29,7 @@ These are the decisions that stand, at least in part. [Replaced decisions, revie
 
 ## Operating
 
-- **The bill and the pager:** [monthly limits](monthly-limits.md); [alerts that fire](alerts-that-fire.md); [telling a buyer what it costs](planning.md).
+- **The bill and the pager:** [monthly limits](monthly-limits.md); [alerts that fire](alerts-that-fire.md); [the console](console.md); [telling a buyer what it costs](planning.md).
 
 ## Video
 
