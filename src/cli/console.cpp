@@ -72,6 +72,7 @@ Result<int> run(const Options& options) {
   console::Console console(*sources, *token);
   http::Server::Options serving{
       .listen = *listen,
+      .body_bytes_max = http::kHeaderBytesMax,  // so that a POST is told why it is refused
       .threads = kThreads,
       .answer = [&](const http::Request& request) { return console.answer(request); },
       .refuse = console::Console::refuse};

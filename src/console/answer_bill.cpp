@@ -70,9 +70,7 @@ Answer with_bill(const Asked& asked, const ledger::Filter& filter, const ledger:
                                                                     .as_of = asked.picture.now});
   if (job && job->question != question) return refusal(400, "cursor: is that of another question");
   if (!job && cursor) return refusal(410, "that bill is no longer held; ask again without the cursor");
-  if (!job)
-    return refusal(
-        429, fmt::format("{} such bills are being read already; ask again shortly", Bills::kReadingMax));
+  if (!job) return refusal(429, "too many bills are being read already; ask again shortly");
   const uint64_t line = cursor ? cursor->line : 0;
   if (!job->await(kPatience)) return Json{{"reading", true}, {"next", next_of(asked, *job, line)}};
   const Result<HeldBill>& bill = job->bill.get();

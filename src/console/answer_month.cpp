@@ -27,9 +27,11 @@ Json days_of(const Daily& daily, const Month& month) {
 }
 
 // The relays' own reading is the one that stops repairs, and may be the later one.
-Json spending_of(const Month& month, const std::string& group, const node::MonthReport* at_relays) {
+Json spending_of(const Month& month, const std::string& group, const node::MonthReport* at_relays,
+                 WallTime asked_at) {
   const Daily& daily = group.empty() ? month.tally.fleet : daily_of(month.tally.groups, group);
-  auto spent = static_cast<int64_t>(sum_of(daily, month.period).bytes);
+  const auto read = static_cast<int64_t>(sum_of(daily, month.period).bytes);
+  int64_t spent = read;
   if (at_relays != nullptr && group.empty()) spent = std::max(spent, at_relays->spent);
   for (size_t i = 0; at_relays != nullptr && i < at_relays->limits.size(); ++i) {
     if (at_relays->limits[i].name == "group " + group) spent = std::max(spent, at_relays->limits[i].spent);
@@ -46,16 +48,18 @@ Json spending_of(const Month& month, const std::string& group, const node::Month
     reached_on = ledger::to_string(
         std::min(day_of(month.as_of + std::llround(days * 86'400) * 1s), month.period.last));
   }
-  return {{"group", group.empty() ? Json() : Json(group)},
-          {"bytes", spent},
-          {"limit_bytes", has_limit ? Json(limit) : Json()},
-          {"stopped", spent >= limit},
-          {"forecast_bytes", ahead(forecast.bytes)},
-          {"forecast_bytes_low", ahead(forecast.bytes_low)},
-          {"forecast_bytes_high", ahead(forecast.bytes_high)},
-          {"forecast_whole_days", forecast.whole_days},
-          {"forecast_rough", forecast.is_rough()},
-          {"limit_reached_on", reached_on}};
+  return {
+      {"group", group.empty() ? Json() : Json(group)},
+      {"bytes", spent},
+      {"bytes_as_of", text_of(spent > read ? asked_at - std::llround(at_relays->age_s) * 1s : month.as_of)},
+      {"limit_bytes", has_limit ? Json(limit) : Json()},
+      {"stopped", spent >= limit},
+      {"forecast_bytes", ahead(forecast.bytes)},
+      {"forecast_bytes_low", ahead(forecast.bytes_low)},
+      {"forecast_bytes_high", ahead(forecast.bytes_high)},
+      {"forecast_whole_days", forecast.whole_days},
+      {"forecast_rough", forecast.is_rough()},
+      {"limit_reached_on", reached_on}};
 }
 
 }  // namespace
@@ -102,9 +106,9 @@ Answer answer_month(const Asked& asked) {
   const fleet::SettingsPlan& plan = month.settings->plan;
   const node::MonthReport* at_relays = newest_month(statuses_of(asked.picture.sites->reports));
   if (at_relays != nullptr && WallTime(at_relays->began_s * 1s) != month.period.first) at_relays = nullptr;
-  Json rows = Json::array({spending_of(month, "", at_relays)});
+  Json rows = Json::array({spending_of(month, "", at_relays, asked.picture.sites->as_of)});
   for (const auto& [group, pool] : plan.pools) {
-    if (!group.empty()) rows.push_back(spending_of(month, group, at_relays));
+    if (!group.empty()) rows.push_back(spending_of(month, group, at_relays, asked.picture.sites->as_of));
   }
   const auto cars = [&](uint64_t node::MonthReport::*count) {
     return at_relays ? Json(at_relays->*count) : Json();

@@ -71,17 +71,15 @@ Answer answer_sites(const Asked& asked) {
   Json rows = Json::array();
   for (const SiteReport& report : reports) rows.push_back(row_of(asked.picture, report));
   Video video;
-  uint64_t streams = 0;
   const std::vector<const node::RelayStatus*> relays = statuses_of(reports);
   for (const node::RelayStatus* relay : relays) {
     video += recent_video(*relay);
-    streams += relay->streams;
   }
   Sureness sureness = sureness_of_sites(asked.picture);
   if (relays.size() < reports.size())
     sureness.doubts.push_back(fmt::format("Of {} relays, {} answered.", reports.size(), relays.size()));
   return joined(sureness.json(), {{"findings", json_of(diagnose_fleet(reports))},
-                                  {"total", joined({{"streams", streams}}, frame_figures(video))},
+                                  {"total", frame_figures(video)},
                                   {"rows", std::move(rows)}});
 }
 

@@ -114,7 +114,7 @@ std::optional<Bills::Job> Bills::begin(Job job) {
       return other;
     reading += !is_read && other.filter.car.has_value() == job.filter.car.has_value() ? 1 : 0;
   }
-  if (reading >= kReadingMax) return {};
+  if (reading >= (job.filter.car ? kCarsReadingMax : kReadingMax)) return {};
   job.id = next_id_++;
   job.bill = std::async(std::launch::async, HeldBill::read, std::cref(sources_), job.filter, job.grouping,
                         job.by_sender);

@@ -35,7 +35,8 @@ class HeldBill {
 class Bills {
  public:
   static constexpr size_t kHeldMax = 64;
-  static constexpr size_t kReadingMax = 2;  // at once: this many of the fleet's, and as many of single cars'
+  static constexpr size_t kReadingMax = 2;  // of the fleet's at once
+  static constexpr size_t kCarsReadingMax = 8;
 
   struct Job {
     uint64_t id = 0;

@@ -46,7 +46,7 @@ void Watcher::start() {
       read_month();
       malloc_trim(0);  // its many threads have each had an arena
       lock.lock();
-      // New settings are shown at once, and paid for afterwards.
+      // New settings are rare, and are shown at once.
       changed_.wait_until(lock, stop, paid_until_,
                           [&] { return picture_.settings->digest != settings_tried_; });
     }
@@ -110,7 +110,7 @@ void Watcher::read_month() {
   const std::scoped_lock lock(mutex_);
   settings_tried_ = old.settings->digest;
   const steady_clock::time_point now = steady_clock::now();
-  paid_until_ = std::max(paid_until_, now) + rest;
+  paid_until_ = now + rest;
   picture_.month_due = sources_.wall() - clock_error_ + std::chrono::ceil<seconds>(paid_until_ - now);
   picture_.month_error = month ? "" : month.error().message;
   if (month) picture_.month = std::make_shared<const Month>(std::move(*month));

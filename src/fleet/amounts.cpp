@@ -1,6 +1,7 @@
 #include "fleet/amounts.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <array>
@@ -33,7 +34,9 @@ const Unit* unit_named(std::string_view name) {
 }
 
 Result<Amount> parse_amount(std::string_view given, std::string_view example) {
-  const std::string text(absl::StripAsciiWhitespace(std::string(given)));
+  const std::string spaced =
+      absl::StrReplaceAll(std::string(given), {{"\u00a0", " "}, {"\u202f", " "}});  // as pasted
+  const std::string text(absl::StripAsciiWhitespace(spaced));
   const size_t end = std::min(text.find_first_not_of("-0123456789."), text.size());
   const std::optional<double> number = parse_number<double>(std::string_view(text).substr(0, end));
   const std::string unit(absl::StripAsciiWhitespace(text.substr(end)));

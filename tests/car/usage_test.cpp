@@ -182,6 +182,27 @@ TEST_F(Usage, ACarThatNeverReachedARelayAndWasParkedReportsTheDayOfItsDrive) {
   EXPECT_THAT(filed(), ElementsAre(std::tuple(kToday, 100, 0), std::tuple(kToday + days{9}, 0, 100)));
 }
 
+TEST_F(Usage, AViewsStartIsToldUntilItIsSavedAndTimeWithoutAStreamIsKeptByTheHour) {
+  attach(context.wall = kToday + 8h + 59min + 30s);
+  const auto view_for = [&](std::chrono::seconds span) {
+    pass(span);
+    usage->count_video(kStream, {.view_shown = static_cast<uint64_t>(span / kViewTimeUnit)});
+    usage->count_video(wire::kManyStreams, {.nobody_ahead = 1});
+    return usage->report(on_day(kStream, kToday), kSite, 0, 16).entries;
+  };
+  usage->note_serving(kStream, kSite);
+  EXPECT_EQ(view_for(10s).at(0).video.view_began, kViewBegan + 539);
+  std::vector<int64_t> hours;
+  for (const wire::ReportEntry& entry : view_for(100s)) {
+    if (entry.video.nobody_ahead > 0) hours.push_back(wire::hour_of_no_stream(entry.stream));
+    if (entry.video.view_shown > 0)
+      hours.push_back(static_cast<int64_t>(entry.video.view_began - kViewBegan));
+  }
+  EXPECT_THAT(hours, ElementsAre(539, 8, 9));
+  save(kStream);
+  EXPECT_EQ(view_for(10s).at(0).video, (Video{.view_shown = 1200}));
+}
+
 TEST_F(Usage, AReportReadsBackWholeAndVideoAddsAFewBytes) {
   attach(kToday + 1h);
   usage->set_home(kSite);

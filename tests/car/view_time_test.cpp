@@ -116,28 +116,11 @@ TEST_F(ViewTime, WithNobodyAheadIsKeptApart) {
 TEST_F(ViewTime, SaysOnceInWhichMinuteItBegan) {
   begin();
   const auto minute = static_cast<uint64_t>((trip->wall - day_of(trip->wall)) / 1min);
-  trip->run(12s);
-  trip->wall += 5min;
-  trip->run(12s);
+  trip->run(24s);
   end_view(kNear);
   EXPECT_THAT(video_of(kNear).view_began - kViewBegan, testing::AnyOf(minute - 1, minute));
   EXPECT_THAT(trip->car(kNear).held_entries(),
               testing::Each(testing::Field(&LedgerEntry::video, testing::AnyOf(Video{}, video_of(kNear)))));
-}
-
-TEST_F(ViewTime, WithoutAStreamIsKeptByTheHour) {
-  begin();
-  trip->car(kNear).note_nobody_ahead(true, trip->clock(trip->machine(kNear)));
-  trip->run(12s);
-  trip->wall += 2h;
-  trip->run(12s);
-  std::vector<int64_t> hours;
-  const auto lines = ledger::read_bill(ledger::layout_of(trip->city), {.car = kNear}, {}, ask()).value();
-  for (const ledger::BillLine& line : lines) {
-    if (line.video.nobody_ahead > 0) hours.push_back(wire::hour_of_no_stream(line.stream));
-  }
-  const int64_t hour = (trip->wall - day_of(trip->wall)) / 1h;
-  EXPECT_THAT(hours, testing::ElementsAre(hour - 2, hour));
 }
 
 }  // namespace

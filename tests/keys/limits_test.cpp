@@ -68,7 +68,7 @@ TEST_F(LimitsFile, ATrialHasItsShareOfTheCarsFromAllOverAndKeepsThemAsItGrows) {
 TEST_F(LimitsFile, TakesBytesOrMoneyForEachCarOrForAllTogether) {
   const wire::Slips slips = at_relay(
       "price_per_gb = '2.50 €'\ncar_limit = '1.5GB'\ntotal_limit = '1000 €'\n"
-      "[[groups]]\nname = 'vans'\ncars = ['5-9', 3, '4-6']\ncar_limit = '2 GiB'\ntotal_limit = '8 PB'\n"
+      "[[groups]]\nname = 'vans'\ncars = ['5-9', 3, '4-6']\ncar_limit = '2\u00a0GiB'\ntotal_limit = '8 PB'\n"
       "[[cars]]\nid = 4\ncar_limit = 'none'");
   EXPECT_EQ(slips.value_of(CarId{1}, kCarLimit), 1.5e9);
   EXPECT_EQ(slips.value_of(CarId{3}, kCarLimit), 0x1p31);

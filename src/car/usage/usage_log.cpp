@@ -206,7 +206,8 @@ void UsageLog::file_video(StreamId stream, Video video) {
   const EntryKey key = video_key_of(stream);
   const Totals* known = find(key);
   const bool own_leg = totals_.size() < kTotalsWithVideoMax || known != nullptr;
-  if (is_timed && own_leg && (known == nullptr || known->video.view_began == 0)) {
+  if (is_timed && own_leg && !wire::is_no_stream(stream) &&
+      (known == nullptr || known->video.view_began == 0)) {
     const auto began = time - today() - static_cast<int64_t>(view_time_of(video)) * kViewTimeUnit;
     video.view_began = kViewBegan + std::max<int64_t>(began / 1min, 0);
   }

@@ -78,13 +78,17 @@ async function dayOf(page, car, date) {
   ];
 }
 
-function summary(car, month) {
-  const settings = Object.entries(car.settings).map(([name, value]) => `${name} = ${value}`).join(", ");
+// Its month is read anew, since the console's own reading may be from before it reached its limit.
+function summary(known, month, bill) {
+  const car = { ...known, ...bill.total, sure: known.sure && bill.sure, doubts: [...new Set([...known.doubts, ...bill.doubts])] };
+  const settings = [...Object.entries(car.settings), ...(car.limit_bytes ? [["car_limit", words.bytes(car.limit_bytes)]] : [])]
+    .map(([name, value]) => `${name} = ${value}`).join(", ");
   const ofLimit = car.limit_bytes && `${words.percent(car.bytes / car.limit_bytes)} of ${words.bytes(car.limit_bytes)}`;
   const top = [
     doubts(car),
     el("div", { class: "tiles" },
-      tile("Spent this month", figure(words.bytes(car.bytes), car), [words.money(car.bytes, month), ofLimit].filter(Boolean).join(" · ")),
+      tile("Spent this month", figure(words.bytes(car.bytes), car), [words.money(car.bytes, month), ofLimit].filter(Boolean).join(" · "),
+        car.bytes >= 0.8 * (car.limit_bytes ?? Infinity) ? "fair" : ""),
       tile("View lost this month", share(car.view_lost_share, car), `of ${words.span(car.view_wanted_s)}; the fleet lost ${words.percent(month.total.view_lost_share)}`),
       tile("Frames missed", share(car.missed_share, car), `the fleet missed ${words.percent(month.total.missed_share)}`),
       tile("Frames rescued", figure(words.count(car.frames_rescued), car), "by cellular, this month")),
@@ -100,7 +104,8 @@ function summary(car, month) {
 export async function oneCar(page, car) {
   const date = page.parameters.day ?? localDate(Date.now());
   const [about, day] = await Promise.all([
-    Promise.all([`v1/cars/${car}`, "v1/month"].map(page.get)).then((both) => summary(...both), (error) => ({ top: page.failure(error) })),
+    Promise.all([`v1/cars/${car}`, "v1/month", `v1/bill?car=${car}&by=month&video=true`].map(page.get))
+      .then((all) => summary(...all), (error) => ({ top: page.failure(error) })),
     dayOf(page, car, date).catch(page.failure),
   ]);
   return [heading("h1", `Car ${car}`, controls(page, ["day", "Day", date, { type: "date" }])), about.top, day, about.bottom];

@@ -22,7 +22,7 @@ export function spendingTiles(month) {
   const ofLimit = fleet.limit_bytes && `${words.percent(fleet.bytes / fleet.limit_bytes)} of ${words.bytes(fleet.limit_bytes)}`;
   const beside = (number, text) => [words.money(number, month), text].filter(Boolean).join(" · ");
   return [
-    tile("Spent this month", figure(words.bytes(fleet.bytes), month), beside(fleet.bytes, ofLimit), fleet.stopped ? "bad" : ""),
+    tile(`Spent this month, at ${words.clock(fleet.bytes_as_of)}`, figure(words.bytes(fleet.bytes), month), beside(fleet.bytes, ofLimit), fleet.stopped ? "bad" : ""),
     tile("Forecast for the month", forecast(fleet, month), beside(fleet.forecast_bytes, outlook(fleet)), toneOf(fleet)),
   ];
 }
@@ -57,7 +57,7 @@ function charts(month) {
       fleet.forecast_whole_days > 1 && `The lightest and the heaviest of them would give ${words.bytes(fleet.forecast_bytes_low)} ` +
         `and ${words.bytes(fleet.forecast_bytes_high)}. `, "Days are those of UTC.")),
     el("div", { class: "pair" },
-      section("days", "Spent each day", null, daily("bytes", words.bytes, 1000, "")),
+      section("days", "Spent each day", note(`As of ${words.clock(month.as_of)}`), daily("bytes", words.bytes, 1000, "")),
       section("lost-days", "View lost each day", null, daily("view_lost_share", words.percent, 0.02, true))),
   ];
 }

@@ -63,7 +63,7 @@ export async function now(page) {
     el("div", { class: "tiles" },
       tile("Healthy sites", `${all.length - troubled.reduce((sum, [, n]) => sum + n, 0)} of ${all.length}`,
         troubled.map(([health, n]) => `${n} ${health}`).join(", ") || "none has a trouble", troubled[0]?.[0]),
-      tile("Frames missed", figure(words.percent(total.missed_share), fleet), `in ${words.plural(total.streams, "stream")}`,
+      tile("Frames missed", figure(words.percent(total.missed_share), fleet), `of ${words.count(total.frames_due)} due`,
         words.toneOf(total.missed_share)),
       month.error ? tile("This month", "–", month.error.message) : spendingTiles(month)),
     el("div", { class: "pair map" },

@@ -50,7 +50,9 @@ std::string PathMonitor::trouble(const car::Car& core) const {
                          to_ms(core.last_round_trip()->took), to_ms(kFrameDeadline));
     case kWaiting:
       if (!relay) return "the car that it watches has no relay";
-      return fmt::format("relay {} answers, but a receiver is not heard through it", raw(*relay));
+      return fmt::format(
+          "relay {} answers, but a receiver is not heard through it, or has no repairs by a stop or a limit",
+          raw(*relay));
     case kSearching:
       if (silent_looks_ < kSilentLooks) return "no relay answers";
       // A relay of an earlier release drops what it cannot read, so its silence is the only sign of it.
