@@ -51,7 +51,7 @@ Json spending_of(const Month& month, const std::string& group, const node::Month
   return {
       {"group", group.empty() ? Json() : Json(group)},
       {"bytes", spent},
-      {"bytes_as_of", text_of(spent > read ? asked_at - std::llround(at_relays->age_s) * 1s : month.as_of)},
+      {"bytes_as_of", text_of(spent > read ? asked_at - std::lround(at_relays->age_s) * 1s : month.as_of)},
       {"limit_bytes", has_limit ? Json(limit) : Json()},
       {"stopped", spent >= limit},
       {"forecast_bytes", ahead(forecast.bytes)},
