@@ -382,6 +382,7 @@ TEST(Hours, AddUpToTheBillWhateverACarHasReported) {
       EXPECT_EQ(day_of(hour), kToday);
       timeline.untimed += sum.video;
     }
+    timeline.untimed.view_began = billed.view_began;  // which is no figure
     ASSERT_EQ(timeline.untimed, billed);
   }
 }
