@@ -58,7 +58,9 @@ These are single runs of 053df55d on an idle machine of 32 cores, with 120,024 c
 | a metro of two sites is lost: its shards vote again, s | | 15.6 | 60 |
 | repairs lost in that run, % | 0.95, on full cores | 0.01 | 0.1 |
 
-Every car was billed its own count in both runs. The 25 s that were measured hold one fold of each shard and no merge, so **the 4.4 MB/s lack the merges,** which we calculate at up to 2.5 MB/s more late in a day.
+Every car was billed its own count in both runs. The 25 s that were measured hold one fold of each shard and no merge, so **the 4.4 MB/s lack the merges.**
+Six minutes at a fifth of that load wrote 1.5 MB/s between merges and 1.85 with them, so the first merges would add about 1.6 MB/s, and we calculate as much again for the later ones of a whole day.
+But all shards had been folded in step, and merged within the same 20 s, at 4.2 MB/s. Each shard now has an age of its own, from 12.5 to 20 s. That run was not repeated.
 
 The receipt's 3.6 s are five of the load's rounds, since a busy relay saves a car's report at most every 2.5 s. With 2 s it would be 2.9 s, and 7% more would be sent, which passes 3 MB/s among 30 relays. We left it.
 

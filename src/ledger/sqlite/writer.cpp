@@ -106,11 +106,13 @@ uint64_t Writer::first_logged_outside(const ShardSet& shards) const {
 
 ShardSet Writer::due_folds(size_t rows_max) const {
   ShardSet folds;
-  const Clock::time_point old = Clock::now() - fold_age_;
+  const Clock::time_point now = Clock::now();
   std::vector<std::pair<uint64_t, Shard>> due;
   for (size_t shard = 0; shard < kShards; ++shard) {
     const std::optional<Unfolded>& unfolded = unfolded_[shard];
-    if (unfolded && unfolded->since < old) due.emplace_back(unfolded->log_first, shard);
+    // Shards that were folded in step would also merge their runs all at once.
+    const Duration age = fold_age_ - fold_age_ * static_cast<int>(shard % 16) / 40;
+    if (unfolded && unfolded->since + age < now) due.emplace_back(unfolded->log_first, shard);
   }
   std::ranges::sort(due);
   for (size_t i = 0, rows = 0; i < due.size() && rows < rows_max;
