@@ -1,7 +1,7 @@
 # Three homes, and the end of an epoch that one missed
 
 Release 0.7.0 guards against [an epoch that has ended](ledger-ended-epochs.md) by waiting. Two of those waits stopped sound fleets, and the known issues said that no fix existed.
-That was true of the disks as they were. Both arguments showed that two histories leave the same state, and in both the mover can make the states differ.
+Both arguments showed that two histories leave the same state, so we tried to have the mover make the states differ. That mends most of one, and little of the other.
 
 ## Late new sites
 
@@ -14,17 +14,16 @@ while the third was away, after which the two were put back. Five sites cover th
 | Let `apply` say that this is the file's first delivery | On paper. A file can be copied by hand, and a folder can be put back. |
 | Grow in two signed steps, of which the second follows once the new sites run | On paper. It would serve a pilot too, but changes the manual's procedure for every fleet. |
 | Have all three accept the next epoch | On paper. If the third dies after the others have accepted, Paxos must finish that proposal, and the shard stays sealed. |
-| Have all three be sealed, and wait as before if a start finds a seal | Chosen. If the third fails first, the shard goes on in a new epoch with the same homes. |
+| Have all three be sealed, and wait as before if a start finds a seal | Built (3a0ec465), and removed. It ended the stop, but narrowed promise 4. |
+| Wait no longer where a move already seals three homes | Chosen. That is so for four homes. |
 
-A move now seals at least three homes, which is one more than can be lost. So a start that has heard from every home, and finds no seal, knows that there was no move. Four homes already sealed three.
+Three seals are one more than can be lost. So a start that has heard from all four homes, and finds no seal, knows that there was no move.
 
-**It also closes a hole.** Three relays could serve an ended epoch inside the cover, if their city files went back too. Now the third always knows, unless it was retired while it was down.
-`ThreeThatForgot` needed such a growth, so it now retires that relay. Its assertions are unchanged.
+**Why three homes still wait.** If all three must be sealed, a fleet with one relay down does not grow, and goes on covering one disk while its city file lists nine. We took that for a small cost, since `status` said so.
+The check from outside then ran the kept case epochs-1 on real processes: three grow to nine with one down, and two disks go back. A sure bill had 12,391 of 41,197 acknowledged bytes, where 0.7.0 holds.
+The move must go on without the third to keep that promise, and then the two histories are the same again. A stop is the smaller harm, so the wait is back.
 
-**Cost.** Three relays of which one is down, or has a failing disk, do not grow until it is mended or retired. They serve meanwhile, and `status` says so. And if all three are put back, which is past the
-cover, a later city file no longer stops them. That state is exactly the one of late sites, so any fix has this cost.
-
-**What is left.** One or two homes, or homes that share a metro, can all be lost inside the cover. Nothing that they store can help, so those still wait.
+That reader also found that the lost design let a retired third, once it was taken back, revive the old epoch. We had seen that and judged it too unlikely, and it took the reader minutes to show.
 
 ## A hung disk
 
@@ -34,14 +33,17 @@ Its old fellows could clear it, but only while they ran in the same lives.
 | option | outcome |
 | --- | --- |
 | Count a hung disk as a stopped relay | On paper. We would give a sure bill while a relay tells us that it may be low. |
-| Record who was sealed, or a digest of their lives | On paper. One restart between the relay's leaving and the move spoils it. |
 | Record only the absent relay's own life | On paper. It would clear a relay around which its fellows went back and acknowledged. `BillsWaitForOneThatHasServedBesideFellowsWhoWentBack` has that scene. |
-| Record the lives that the mover saw serve, and carry the latest such record from epoch to epoch | Chosen. The relay is cleared if its own life is the same, and it has seen no later life of a fellow. |
+| Record the lives that the mover saw serve, and clear a relay that has seen no later ones | Built (3a0ec465), and wrong. See below. |
+| Record those lives, carry the latest such record from epoch to epoch, and clear a relay that saw just the same | Chosen. A fellow's restart before the move still spoils it, which is a known issue. |
 
 That replaces the witnesses among homes that have left. `FellowsWhoseDisksWereReplacedAreNoWitnesses` tested those, by expecting no bill where the whole bill was safe to give. The scene above takes its place, and there a bill would be low.
 An epoch grows by up to 54 bytes, so a message of news holds 9 where it held 16. Stored epochs read as before, since the new count is in bits that were zero.
 
 **Wrong guess.** We first recorded an end only if a home was out of the mover's reach. A silent home stays in reach for 2.5 s and moves begin after 1 s, so the first shards had no record. It now goes by the seals that were reported.
+
+**What a second reader found.** The first rule cleared a relay that had seen no later life than the mover had. But a disk that is put back counts its lives again. Fellows that restarted twice before the move, and were then put back,
+had lower counts and passed as known, and a sure bill had 700 of 800 entries. The lives must now be equal. `FellowsThatRestarted` is that reader's scene.
 
 ## The timer's first days
 

@@ -13,4 +13,4 @@
 **Cost.** Two disks of three that go back to before that growth are past the cover, and are now missed while the fourth relay is out of reach.
 
 **What is left.** A growth that does add cover still waits (`KnownBugOfLateSites`, now from three to five). Two disks that were put back across it are within the cover, and leave the three in just that state, so no fix exists.
-That was wrong for three or four homes: see [the later rule](../three-homes-and-missed-ends.md).
+Four homes no longer wait: see [the later rule](../three-homes-and-missed-ends.md).

@@ -16,4 +16,4 @@
 an expected failure, and fellows whose disks were replaced.
 
 **What is left.** If those fellows have stopped, the relay is just like a pilot that was put back and acknowledged alone before its disk hung. One bad disk is within the cover, so a sure bill could be low.
-We weighed, on paper, counting a hung disk as a stopped relay, and did not for that reason. [A record in the epoch](../three-homes-and-missed-ends.md) has since mended it.
+We weighed, on paper, counting a hung disk as a stopped relay, and did not for that reason. [A record in the epoch](../three-homes-and-missed-ends.md) has since mended it, unless a fellow restarted before the move.

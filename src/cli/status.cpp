@@ -154,12 +154,6 @@ void print_advice(const std::vector<RelayReport>& reports, const wire::City& cit
           "Others may wait for it, and the ledger be unsure meanwhile. If that takes long, stop that relay "
           "and run `sidelink status` again.\n");
   }
-  const auto is_moving = [](const RelayReport& report) { return report.status && report.status->moving; };
-  const auto is_out = [](const RelayReport& report) { return !report.status || report.status->disk_failing; };
-  if (missing.empty() && std::ranges::any_of(reports, is_moving) && std::ranges::any_of(reports, is_out))
-    fmt::print(
-        "The ledger of three relays moves to new sites only while all three run, with sound disks. If one is "
-        "gone for good, retire it.\n");
   if (city.homes_per_domain >= ledger::layout_of(city).majority(0))
     fmt::print("One failure domain may still hold most of a shard's homes: leave `homes_per_domain` out.\n");
 }

@@ -137,14 +137,13 @@ TEST(OldEpochs, AMetroThatGoesBackWaitsForTheOthersThatItsCityFileHas) {
   city.expect_whole();
 }
 
-// Relay 2 is down, and is retired in the growth. The other two go back to before it, and no new relay can
-// reach the three.
+// Relay 2 misses the growth, and the other two go back to before it. No new relay can reach them.
 class ThreeThatForgot : public testing::Test {
  protected:
   void SetUp() override {
     const Metros::Machines old = city.snapshots();
     city.stop(site(2));
-    city.change_to("..-......", {2});
+    city.change_to(".........", {2});
     ASSERT_TRUE(settles(city, 60s) && city.drives(site(4)));
     city.split_at(3);
     city.run_for(1s);
@@ -290,8 +289,8 @@ TEST(LateSites, AFourthStopsNoRelaysThatRestartedBeforeTheyGotTheCityFile) {
   EXPECT_TRUE(city.drives(site(0)));
 }
 
-TEST(LateSites, StopNoThreeOrFourRelaysThatRestartBeforeOrAfterTheyGetTheCityFile) {
-  for (const auto& [from, to] : {std::pair<size_t, size_t>{3, 5}, {4, 5}, {3, 9}}) {
+TEST(LateSites, StopNoFourRelaysThatRestartBeforeOrAfterTheyGetTheCityFile) {
+  for (const auto& [from, to] : {std::pair<size_t, size_t>{4, 5}, {4, 9}}) {
     Metros city(std::string(from, '.'));
     const auto serves_after_a_power_cut = [&, old = first_sites(from)] {
       for (const SiteId id : old) city.stop(id);
@@ -310,62 +309,90 @@ TEST(LateSites, StopNoThreeOrFourRelaysThatRestartBeforeOrAfterTheyGetTheCityFil
   }
 }
 
-// It cannot tell sites that are late from ones that took its shards before it was put back.
-TEST(KnownBugOfLateSites, APilotThatRestartedBeforeItGotTheCityFileGoesOnServing) {
-  Metros city(".");
-  ASSERT_TRUE(city.start(site(0)) && comes_up(city) && city.drives(site(0)));
-  city.change_to("...", {1, 2});
+// They cannot tell sites that are late from ones that took their shards before two were put back.
+TEST(KnownBugOfLateSites, RelaysThatRestartedBeforeTheyGotTheCityFileGoOnServing) {
+  Metros city("...");
+  for (const SiteId id : first_sites(3)) city.stop(id);
+  for (const SiteId id : first_sites(3)) city.install(id);
+  ASSERT_TRUE(comes_up(city) && city.drives(site(0)));
+  city.change_to(".....", {3, 4});
   city.run_for(40s);
   known_bug([&] { EXPECT_TRUE(city.drives(site(0))); });
-  for (const size_t i : {1, 2}) city.install(site(i));
+  for (const size_t i : {3, 4}) city.install(site(i));
   city.expect_whole();
   EXPECT_TRUE(city.drives(site(0)));
 }
 
-TEST(ThreeHomes, ServeAndStayWhileOneIsDownAndMoveOnceItIsBackOrRetired) {
-  for (const bool retired : {false, true}) {
-    Metros city("...");
-    city.stop(site(2));
-    city.change_to(".....", {2});
-    city.run_for(40s);
-    EXPECT_TRUE(city.drives(site(0)));
-    EXPECT_EQ(city.newest_epoch(0).homes, first_sites(3));
-    retired ? city.change_to("..-..", {2}) : city.install(site(2));
-    city.expect_whole();
-  }
-}
-
-TEST(ThreeHomes, StayAndServeWhileOnesDiskIsFullOrHangs) {
-  for (const bool full : {false, true}) {
-    Metros city("...");
-    full ? city.nodes[site(2)].store->set_full(true) : city.nodes[site(2)].store->set_sync_extra(1h);
-    city.change_to(".....");
-    city.run_for(20s);
-    for (int i = 0; i < 10; ++i, city.run_for(2s)) EXPECT_TRUE(city.drives(site(0), 1s)) << full << i;
-  }
-}
-
-// The third is away from any moment of the growth on, and the other two have gone back when it returns.
-TEST(ThreeHomes, NeverAllForgetAGrowthWithinTheCover) {
-  for_each_seed(24, [](uint64_t seed) {
-    Metros city("...", seed);
+// One is away from any moment of the growth on, and two others have gone back when it returns.
+TEST(LateSites, FourHomesNeverAllForgetAGrowthWithinTheCover) {
+  for_each_seed(16, [](uint64_t seed) {
+    Metros city("....", seed);
     const Metros::Machines old = city.snapshots();
     const bool from_the_start = seed % 4 == 0;
-    if (from_the_start) city.stop(site(2));
-    city.change_to(".....", from_the_start ? std::set<size_t>{2} : std::set<size_t>{});
+    if (from_the_start) city.stop(site(3));
+    city.change_to(".......", from_the_start ? std::set<size_t>{3} : std::set<size_t>{});
     city.run_for(Duration(city.entropy.next() % Duration(4s).count()));
-    city.stop(site(2));
-    city.run_for(15s);
+    city.stop(site(3));
+    city.run_for(20s);
     ASSERT_TRUE(city.drives(site(0)));
-    // In a shard that has stayed, two of three disks are past the cover.
-    std::erase_if(city.acknowledged,
-                  [&](const auto& row) { return city.newest_epoch(row.first.shard()).homes.size() == 3; });
-    city.split_at(3);
+    city.split_at(4);
+    for (const SiteId id : first_sites(3)) city.stop(id);
     for (const SiteId id : first_sites(2)) city.put_back(id, old, false);
+    city.install(site(3));
+    city.run_checking(4s);
     city.install(site(2));
-    city.run_checking(8s);
+    city.run_checking(4s);
     EXPECT_THAT(city.violations, IsEmpty());
   });
+}
+
+// After a power cut, relay 0 is cut off. Two of its fellows restart twice, and then all four are retired.
+class FellowsThatRestarted : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (const SiteId id : first_sites(4)) city.stop(id);
+    for (const SiteId id : first_sites(4)) city.install(id);
+    ASSERT_TRUE(comes_up(city, 10s) && city.drives(site(0)));
+    city.run_for(2s);
+    for (const SiteId id : first_sites(9))
+      city.links[{site(0), id}].cut = city.links[{id, site(0)}].cut = true;
+    city.run_for(5s);
+    old = city.snapshots();
+    for (const size_t i : {1, 2, 1, 2}) {
+      ASSERT_TRUE(city.start(site(i)));
+      city.run_for(15s);
+    }
+    city.change_to("----.....", {0});
+    city.run_for(30s);
+    ASSERT_TRUE(city.drives(site(4)));
+    for (const size_t i : {1, 2, 3}) city.stop(site(i));
+  }
+
+  Result<size_t> billed_once_it_is_back_with_a_hung_disk() {
+    city.nodes[site(0)].store->set_sync_extra(1h);
+    city.links.clear();
+    city.run_for(20s);
+    return read_entries(city.file(), {}, city.ask()).map([](const auto& entries) { return entries.size(); });
+  }
+
+  Metros city{"...."};
+  Metros::Machines old;
+};
+
+// Their new lives have lower counts than those that the mover saw.
+TEST_F(FellowsThatRestarted, AndThenWentBackAndAcknowledgedLeaveNoSureBill) {
+  city.split_at(4);
+  for (const size_t i : {1, 2}) city.put_back(site(i), old, true);
+  city.run_for(20s);
+  ASSERT_TRUE(city.drives(site(0), 10s));
+  for (const size_t i : {1, 2}) city.stop(site(i));
+  EXPECT_FALSE(billed_once_it_is_back_with_a_hung_disk());
+}
+
+class KnownBugOfMoves : public FellowsThatRestarted {};
+
+TEST_F(KnownBugOfMoves, AHungDiskStopsNoBillThoughItsFellowsRestartedBeforeTheyLeft) {
+  known_bug([&] { EXPECT_TRUE(billed_once_it_is_back_with_a_hung_disk()); });
 }
 
 TEST(LateSites, LeaveNoMetroWithHalfOfAShardsHomes) {

@@ -28,16 +28,13 @@ class ChangeTest(ChangingFleet):
             self.settle()
         self.expect_exact_bills()
 
-    def test_three_relays_serve_while_new_sites_are_late_and_grow_once_all_three_run(self) -> None:
-        self.found(sites=3, cars=2)
+    def test_four_relays_that_have_restarted_serve_while_a_new_site_is_late(self) -> None:
+        self.found(sites=4, cars=2)
         self.sidelink("site", "set", self.list_sites(range(5)))
         for relay in self.running.values():
             relay.stop()
-        self.start_sites(range(3))
+        self.start_sites(range(4))
         self.drive_at(0)
         self.expect_exact_bills()
-        self.running.pop(2).stop()
-        self.start_sites([3, 4])
-        until("status says why", lambda: "only while all three run" in self.sidelink("status", expect=1))
-        self.start_sites([2])
+        self.start_sites([4])
         self.settle()

@@ -64,7 +64,7 @@ std::vector<const wire::Site*> Layout::newcomers(Shard shard, std::span<const Si
   }
   // Three homes cover one disk, as four do, and any three of four may catch up among themselves.
   const bool only_a_fourth = homes.size() == 3 && planned.size() == 4 && added.size() == 1;
-  const bool one_would_know = heard == Heard::kAll && homes.size() >= kSealsLeast && keeps(homes);
+  const bool one_would_know = heard == Heard::kAll && homes.size() / 2 + 1 > kHomesMax / 2;
   if (!added.empty() && (homes.size() >= planned.size() || only_a_fourth || one_would_know) &&
       std::ranges::includes(vital_places(*places_, planned), vital_places(*places_, homes)))
     added.clear();

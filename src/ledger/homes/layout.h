@@ -1,7 +1,6 @@
 // Which relays keep which cars' entries, as far as one party knows.
 #pragma once
 
-#include <algorithm>
 #include <atomic>
 #include <forward_list>
 #include <memory>
@@ -39,11 +38,6 @@ class Layout {
   // them than can be lost.
   enum class Heard : bool { kSome, kAll };
   std::vector<const wire::Site*> newcomers(Shard shard, std::span<const SiteId> homes, Heard heard) const;
-  // A majority of three are no more than the disks that five cover. So the shard leaves three homes only once
-  // all of them are sealed, unless the city file has retired one.
-  bool moves_by_all(std::span<const SiteId> homes) const {
-    return homes.size() == kSealsLeast && keeps(homes);
-  }
 
   // Names the ledger, whatever has moved since its first epochs. Two relays work together only if it agrees.
   uint64_t fingerprint() const { return epochs_.front().ledger; }
@@ -58,10 +52,6 @@ class Layout {
   bool asks_at_once = false;
 
  private:
-  static constexpr size_t kSealsLeast = kHomesMax / 2 + 1;
-
-  bool keeps(std::span<const SiteId> homes) const { return std::ranges::includes(sites_, homes); }
-
   // It only saves questions, so a copy begins without it.
   struct Followed {
     Followed() = default;

@@ -144,9 +144,7 @@ Result<std::vector<Answer>> ask_majority(const Layout& layout, const Question& q
     std::optional<Question> readdressed;
     if (question.layout != epoch.ledger || question.epoch != epoch.number)
       readdressed = addressed(epoch, question);
-    // Three homes start only all together, but four may do without one.
-    const auto heard_at_start = layout.moves_by_all(epoch.homes) ? Layout::Heard::kAll : Layout::Heard::kSome;
-    for (const wire::Site* newcomer : layout.newcomers(question.shard, epoch.homes, heard_at_start)) {
+    for (const wire::Site* newcomer : layout.newcomers(question.shard, epoch.homes, Layout::Heard::kSome)) {
       if (!readdressed) readdressed = question;
       const WallTime made{std::chrono::seconds(newcomer->key_serial)};
       readdressed->outgrown = std::min(readdressed->outgrown.value_or(made), made);

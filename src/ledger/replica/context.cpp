@@ -95,23 +95,11 @@ ShardSet Context::adopt(std::span<const std::pair<Shard, Epoch>> epochs) {
 std::vector<SiteIncarnation> Context::lives_seen_with(Shard shard) const {
   std::vector<SiteIncarnation> lives;
   for (const SiteId home : layout.homes(shard)) {
-    const Sightings& seen = sightings_of(home);
-    const Sighting& last = seen.newest.shards[shard] ? seen.newest : seen.earlier;
-    lives.push_back({home, home == self         ? record.caught_up_in
-                           : last.shards[shard] ? last.stamp.life
-                                                : Incarnation{}});
+    const Sighting& newest = sightings_of(home).newest;
+    const Incarnation seen = newest.shards[shard] ? newest.stamp.life : Incarnation{};
+    lives.push_back({home, home == self ? record.caught_up_in : seen});
   }
   return lives;
-}
-
-// An ended epoch is served again only by lives that its mover never saw.
-bool Context::served_only_before(const MissedEnd& end, Shard shard) const {
-  const auto was_known = [&](const SiteIncarnation& ours, const SiteIncarnation& movers) {
-    return ours.site == movers.site && (ours.site == self ? ours.incarnation == movers.incarnation
-                                                          : ours.incarnation <= movers.incarnation);
-  };
-  return end.epoch == layout.epoch(shard).number &&
-         std::ranges::equal(lives_seen_with(shard), end.lives, was_known);
 }
 
 // What was seen of the new homes was of earlier epochs. Of this one, the founders are known to hold it.
@@ -121,7 +109,10 @@ void Context::adopt(Shard shard, const Epoch& next) {
       !record.filled[shard] || next.founder(self) == Incarnation{} || (step != 1 && step != kForcedStep);
   record.owed[shard] = !next.has(self) && (record.owed[shard] || layout.is_home(self, shard));
   const bool was_sealed = step == 1 && record.promises.contains(shard);
-  if (!revived[shard] && (was_sealed || served_only_before(next.missed, shard))) record.unproven.reset(shard);
+  // An ended epoch is served again only by lives that its mover never saw. A lower count proves nothing,
+  // since a disk that was put back counts again.
+  const bool only_missed_it = next.missed == MissedEnd{layout.epoch(shard).number, lives_seen_with(shard)};
+  if (!revived[shard] && (was_sealed || only_missed_it)) record.unproven.reset(shard);
   if (record.unproven[shard] && !revived[shard]) revived_with[shard] = layout.epoch(shard).homes;
   revived[shard] = record.unproven[shard];
   record_on_disk.outdated.set(shard);

@@ -149,7 +149,6 @@ class Context {
 
   void read_record();
   void adopt(Shard shard, const Epoch& next);
-  bool served_only_before(const MissedEnd& end, Shard shard) const;
   void index_layout();
   bool put_back() const;
   void note_put_back(const ShardSet& counted);

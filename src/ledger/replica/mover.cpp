@@ -95,12 +95,6 @@ size_t Mover::count_caught_up(Shard shard, std::span<const SiteId> sites) const 
       sites, [&](SiteId site) { return site == context_.self || roster_.caught_up(site, shard); });
 }
 
-bool Mover::needs_every_seal(Shard shard, std::span<const SiteId> homes) const {
-  const std::span<const SiteId> present = context_.layout.homes(shard);
-  return context_.plan.moves_by_all(present) && !std::ranges::equal(homes, present) &&
-         recovery_.survivors(shard) == 0;
-}
-
 MissedEnd Mover::missed_end(const Move& move) const {
   const Epoch& epoch = context_.layout.epoch(move.order.shard);
   const MissedEnd end{epoch.number, context_.lives_seen_with(move.order.shard)};
@@ -111,11 +105,6 @@ MissedEnd Mover::missed_end(const Move& move) const {
 }
 
 bool Mover::can_be_filled(Shard shard, std::span<const SiteId> homes) const {
-  const auto cannot_be_sealed = [&](SiteId home) {
-    return (home != context_.self && !roster_.caught_up(home, shard)) || roster_.has_failing_disk(home);
-  };
-  if (needs_every_seal(shard, homes) && std::ranges::any_of(context_.layout.homes(shard), cannot_be_sealed))
-    return false;
   const auto will_do = [&](SiteId site) {
     return context_.layout.is_home(site, shard) || (in_reach(site) && !roster_.has_failing_disk(site));
   };
@@ -238,8 +227,7 @@ bool Mover::advance(Move& move) {
     return !roster_.is_newest({life.first, life.second}) ||
            (of_new_homes && std::ranges::count(move.homes, life.first) == 0);
   });
-  const bool of_all = order.step == Step::kSeal && needs_every_seal(order.shard, move.homes);
-  const bool has_quorum = move.done.size() >= (of_all ? epoch.homes.size() : quorum_of(epoch, order));
+  const bool has_quorum = move.done.size() >= quorum_of(epoch, order);
   const auto propose = [&](Epoch next) {
     order.promise = {order.promise.ballot, order.promise.ballot, std::move(next)};
     begin(move, Step::kAccept);

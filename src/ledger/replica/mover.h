@@ -7,7 +7,6 @@
 //
 // Sealing and accepting are the two rounds of Paxos, so any home may take over, and only one epoch follows. A
 // seal names no homes. So if the newcomers die, the shard goes on in a new epoch with the homes that it had.
-// So it does too if the move needs the seal of every home (Layout::moves_by_all), and one fails.
 #pragma once
 
 #include "ledger/replica/recovery.h"
@@ -54,7 +53,6 @@ class Mover {
   std::vector<SiteId> deciders(const Order& order) const;
   size_t count_caught_up(Shard shard, std::span<const SiteId> sites) const;
   bool in_reach(SiteId site) const { return site == context_.self || roster_.reachable(site); }
-  bool needs_every_seal(Shard shard, std::span<const SiteId> homes) const;
   MissedEnd missed_end(const Move& move) const;
   bool can_be_filled(Shard shard, std::span<const SiteId> homes) const;
   Duration patience(Shard shard) const;
