@@ -23,7 +23,8 @@ std::string explain_view(CarId sender, car::WatchState state, ViewTrouble own, S
   if (state == car::WatchState::kWaiting)
     return fmt::format(
         "car {} offers no video: it is out of range, is not streaming, or gets no whole and fresh "
-        "picture from its camera",
+        "picture from its camera. After a new fleet key, this car may need credentials.csv to read its "
+        "offers",
         raw(sender));
   if (state == car::WatchState::kJoining)
     return fmt::format(
