@@ -12,7 +12,7 @@ from contextlib import contextmanager
 
 import listener
 from dates import DAY_S, shifted
-from fleet import GENERATED, FleetTest, Member, free_port, until, watching
+from fleet import GENERATED, PATIENCE_S, FleetTest, Member, free_port, until, watching
 from listener import Heard
 from namespaces import NO_CAPABILITIES, NamespaceTest
 
@@ -63,7 +63,8 @@ class Listener(NamespaceTest):
             for car in (behind, ahead):
                 car.send(15)
             for car in (behind, ahead):
-                self.assertEqual(car.stop(), 0)
+                assert car.process
+                self.assertEqual(car.process.wait(PATIENCE_S), 0)
         return heard
 
     def test_it_finds_no_car_no_position_and_nothing_that_ties_two_drives(self) -> None:
