@@ -58,7 +58,10 @@ These are single runs of 053df55d on an idle machine of 32 cores, with 120,024 c
 | a metro of two sites is lost: its shards vote again, s | | 15.6 | 60 |
 | repairs lost in that run, % | 0.95, on full cores | 0.01 | 0.1 |
 
-Every car was billed its own count in both runs. The 25 s that were measured hold one fold of each shard and no merge, so **the 4.4 MB/s lack the merges.**
+One more run, of 0fbb92f4, has the later changes: writing back side by side, a quicker start of the uplink, the pull's 4 s and its wider bounds, and folds out of step. It wrote 4.8 MB/s on 0.36 cores.
+The fleet's bill took 8.5 and 9.7 s, and 7.5 for the month. The home was back in **5.5 s,** so neither the walks nor the bounds were its main cost, as we had calculated. It has not been profiled at this size.
+
+Every car was billed its own count in all three runs. The 25 s that were measured hold one fold of each shard and no merge, so **the 4.4 MB/s lack the merges.**
 Six minutes at a fifth of that load wrote 1.5 MB/s between merges and 1.85 with them, so the first merges would add about 1.6 MB/s, and we calculate as much again for the later ones of a whole day.
 But all shards had been folded in step, and merged within the same 20 s, at 4.2 MB/s. Each shard now has an age of its own, from 12.5 to 20 s. That run was not repeated.
 Its cores were crowded. It lost 0.3% of repairs, most of them while the runs were merged, and 7 of its 13,336 cars were billed other than they counted, though none below what was acknowledged. We did not trace those.
@@ -78,7 +81,7 @@ The receipt's 3.6 s are five of the load's rounds, since a busy relay saves a ca
 ## A carrier returns, and a long list
 
 `continent.py --sites 9 --sites-per-metro 3 --idle-sites 6 --seconds 20 --held 75` brings a metro's 40,008 cars back within a minute. Each has 75 counts of the last three days, and the first of those days is closed already.
-On 053df55d, every car had its first repair within 0.02 s, all three million counts were handed in, and every car was billed its own count. But **closing the second day took over 60 s,** which was the run's patience.
+On 053df55d, every car had its first repair within 0.02 s, all three million counts were handed in, and every car was billed its own count. But **closing the second day took over 60 s,** which was the run's patience. A second run, of 0fbb92f4, was cut off after about 90 s of that close, so **we have not seen it end.**
 Receipts took 14 s at p99 meanwhile, and the bill with a million late entries took 28 s. Even an empty day takes 22 s to close on far relays, in four waves of 64 shards.
 
 A relay now reads `credentials.csv` in parts, on several threads. With four million cars its peak fell from 1.5 to 1.0 GB. It still took 4.1 s and 4.7 CPU-s on four busy cores, of which 2 s are on one thread, so **its start still depends on that number.**
