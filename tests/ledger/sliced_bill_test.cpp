@@ -6,6 +6,8 @@
 #include "ledger/billing/bill_spool.h"
 #include "ledger/closing/closer.h"
 #include "ledger/closing_city.h"
+#include "ledger/query/manifests.h"
+#include "ledger/query/read.h"
 
 namespace sidelink::ledger {
 namespace {
@@ -56,6 +58,52 @@ TEST_P(SlicedBill, EqualsTheWholeBillUnderEveryGrouping) {
     EXPECT_EQ(spool.all().value(), whole) << "a table reads it twice";
     EXPECT_LE(largest, 160) << "no slice is larger than the largest car";
   }
+}
+
+TEST_P(SlicedBill, WeighsEachStatementTwiceHoweverManySlicesThereAre) {
+  size_t weighed = 0;  // cars' days
+  const AskSite ask = [&](SiteId home, const Question& question) {
+    return city_.ask()(home, question).map([&](Answer answer) {
+      if (question.filter.section == Section::kStatements && question.want == Question::Want::kDigests &&
+          !question.filter.sliced() && !question.filter.closed.empty())
+        weighed += answer.car_days.size();
+      return answer;
+    });
+  };
+  const Grouping by_site{.car = false, .stream = false, .day = false};
+  size_t slices = 0;
+  const auto count_slices = [&](const std::vector<BillLine>& lines) {
+    slices += lines.empty() ? 0 : 1;
+    return Result<>();
+  };
+  ASSERT_TRUE(read_bill_in_slices(layout_, {}, by_site, ask, count_slices, 1, 20));
+  ASSERT_GE(slices, 8);
+  const size_t in_slices = std::exchange(weighed, 0);
+  for (const Shard shard : {0, 1}) {
+    const ClosedDays days = read_closed_days(layout_, shard, city_.ask()).value();
+    ASSERT_TRUE(check_statements(layout_, shard, days.decided(), ask));
+  }
+  EXPECT_EQ(in_slices, 2 * weighed);
+}
+
+TEST_P(SlicedBill, IsUnsureIfAStatementIsLostAfterTheFirstSlice) {
+  bool lost = false;
+  const AskSite ask = [&](SiteId home, const Question& question) {
+    return city_.ask()(home, question).map([&](Answer answer) {
+      if (lost && question.filter.section == Section::kStatements) answer.car_days.clear();
+      return answer;
+    });
+  };
+  const auto lose = [&](const std::vector<BillLine>&) {
+    lost = true;
+    return Result<>();
+  };
+  const Filter closed{.day_first = Day{std::chrono::days{21'000}},
+                      .day_last = Day{std::chrono::days{21'001}},
+                      .left_out = ~ShardSet(1)};
+  const Result<> read = read_bill_in_slices(layout_, closed, {.stream = false}, ask, lose, 1, 20);
+  ASSERT_FALSE(read);
+  EXPECT_EQ(read.error().message, statement_missing(closed.day_first).message);
 }
 
 class OneLongBill : public Closing {

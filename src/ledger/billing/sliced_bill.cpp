@@ -5,6 +5,7 @@
 
 #include "ledger/query/in_flight.h"
 #include "ledger/query/late_entries.h"
+#include "ledger/query/manifests.h"
 #include "ledger/query/read.h"
 
 namespace sidelink::ledger {
@@ -131,13 +132,16 @@ Result<> read_bill_in_slices(const Layout& layout, const Filter& filter, const G
     return take(lines);
   };
   InFlight in_flight(kSlicesAtOnce * slice_lines);
-  const PartReader read = [&](const Question& part, uint64_t lines) {
-    return in_flight.hold_during(lines,
-                                 [&] { return read_shard_bill(layout, part, ask).and_then(take_in_turn); });
-  };
   return for_each_shard("reading the bill", filter, threads, [&](Shard shard) -> Result<> {
     Question question{layout.fingerprint(), shard, filter, grouping};
+    std::optional<WholeStatements> whole(std::in_place);
+    const PartReader read = [&](const Question& part, uint64_t lines) {
+      return in_flight.hold_during(
+          lines, [&] { return read_shard_bill(layout, part, ask, &*whole).and_then(take_in_turn); });
+    };
     for (const Slice& slice : plan_slices(layout, question, ask, slice_lines)) {
+      // The last slice weighs anew, in case more disks than the ledger covers were lost since the first.
+      if (slice.last == Slice{}.last) whole.emplace();
       question.filter.car_first = slice.first;
       question.filter.car_last = slice.last;
       const Result<> done = slice.weighed && slice.lines > slice_lines

@@ -14,8 +14,14 @@ namespace {
 class LateReader {
  public:
   LateReader(const Layout& layout, const Question& question, const ClosedDays& days, const AskSite& ask,
-             LateEntriesByCar& late)
-      : layout_(layout), asked_(question), days_(days), rivals_(days.rivals()), ask_(ask), late_(late) {}
+             LateEntriesByCar& late, WholeStatements* whole = nullptr)
+      : layout_(layout),
+        asked_(question),
+        days_(days),
+        rivals_(days.rivals()),
+        ask_(ask),
+        late_(late),
+        whole_(whole != nullptr ? *whole : own_whole_) {}
 
   Result<> read_days(Day first, Day last) {
     Span span{std::max(first, kFirstPlausibleDay), last};
@@ -146,7 +152,7 @@ class LateReader {
       });
       return Result<>{};
     };
-    Result<> read = check_statements(layout_, asked_.shard, {rival}, ask_);
+    Result<> read = whole_.check(layout_, asked_.shard, {rival}, ask_);
     const bool own_day = first <= rival.day && rival.day <= last;
     for (const Section section : kPackedSections) {
       question.filter.section = section;
@@ -182,8 +188,7 @@ class LateReader {
     const bool dated = is_plausible(first) && is_plausible(found_.rbegin()->first.day());
     const Day last = days_.next_short_of(CloseStage::kDecided, found_.rbegin()->first.day());
     std::vector<Proposal> needed = dated ? days_.standing(first, last) : days_.standing({}, kNoDay);
-    std::erase_if(needed, [&](const Proposal& each) { return !checked_.insert(each.day).second; });
-    return check_statements(layout_, asked_.shard, std::move(needed), ask_);
+    return whole_.check(layout_, asked_.shard, std::move(needed), ask_);
   }
 
   Result<> judge_all() {
@@ -254,8 +259,9 @@ class LateReader {
   const std::vector<Proposal> rivals_;
   const AskSite& ask_;
   LateEntriesByCar& late_;
+  WholeStatements own_whole_;
+  WholeStatements& whole_;
   bool auditing_ = false;
-  std::set<Day> checked_;                     // their statements are whole
   std::map<RowKey, std::vector<Row>> found_;  // by car and day, until they are judged
   std::vector<Row> unheld_;                   // of those, the ones that too few homes hold
   std::set<RowKey> counting_;                 // and the ones that add something
@@ -292,26 +298,28 @@ Result<bool> were_closed_in_turn(const Layout& layout, Question question, const 
 }  // namespace
 
 Result<> read_late_entries(const Layout& layout, const Question& question, const ClosedDays& days,
-                           const AskSite& ask, LateEntriesByCar& late) {
+                           const AskSite& ask, LateEntriesByCar& late, WholeStatements* whole) {
   for (const auto& [first, last] : runs_of_closed_days(days)) {
     if (last + kOneDay < question.filter.day_first || last + kOneDay > question.filter.day_last) continue;
-    if (Result<> read = LateReader(layout, question, days, ask, late).read_days(first, last); !read)
+    if (Result<> read = LateReader(layout, question, days, ask, late, whole).read_days(first, last); !read)
       return read;
   }
   return {};
 }
 
 Result<> read_undated_entries(const Layout& layout, const Question& question, const ClosedDays& days,
-                              const AskSite& ask, LateEntriesByCar& late) {
-  return LateReader(layout, question, days, ask, late).read_undated();
+                              const AskSite& ask, LateEntriesByCar& late, WholeStatements* whole) {
+  return LateReader(layout, question, days, ask, late, whole).read_undated();
 }
 
 Result<LateEntriesByCar> read_adjustments_due(const Layout& layout, const Question& question,
-                                              const ClosedDays& days, const AskSite& ask) {
+                                              const ClosedDays& days, const AskSite& ask,
+                                              WholeStatements* whole) {
   LateEntriesByCar late;
   LateEntriesByCar undated;
-  return side_by_side(layout, {[&] { return read_late_entries(layout, question, days, ask, late); },
-                               [&] { return read_undated_entries(layout, question, days, ask, undated); }})
+  return side_by_side(layout,
+                      {[&] { return read_late_entries(layout, question, days, ask, late, whole); },
+                       [&] { return read_undated_entries(layout, question, days, ask, undated, whole); }})
       .map([&] {
         for (auto& [car, due] : undated) late[car].add(std::move(due));
         return std::move(late);

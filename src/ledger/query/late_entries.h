@@ -11,18 +11,21 @@
 
 namespace sidelink::ledger {
 
+class WholeStatements;
+
 using LateEntriesByCar = std::map<CarId, Adjustments>;
 
 // These add to `late`. The question names the shard, and its filter the cars and the days in which
 // adjustments may fall.
 Result<> read_late_entries(const Layout& layout, const Question& question, const ClosedDays& days,
-                           const AskSite& ask, LateEntriesByCar& late);
+                           const AskSite& ask, LateEntriesByCar& late, WholeStatements* whole = nullptr);
 Result<> read_undated_entries(const Layout& layout, const Question& question, const ClosedDays& days,
-                              const AskSite& ask, LateEntriesByCar& late);
+                              const AskSite& ask, LateEntriesByCar& late, WholeStatements* whole = nullptr);
 
 // Both kinds.
 Result<LateEntriesByCar> read_adjustments_due(const Layout& layout, const Question& question,
-                                              const ClosedDays& days, const AskSite& ask);
+                                              const ClosedDays& days, const AskSite& ask,
+                                              WholeStatements* whole = nullptr);
 
 using CarsByDay = std::map<Day, std::set<CarId>>;
 using ArchivesWanted = CarsByDay;  // the closed days whose archives late entries wait for

@@ -43,6 +43,15 @@ Result<> check_statements(const Layout& layout, Shard shard, std::vector<Proposa
   return {};
 }
 
+Result<> WholeStatements::check(const Layout& layout, Shard shard, std::vector<Proposal> statements,
+                                const AskSite& ask) {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(statements, [&](const Proposal& each) { return passed_.contains(each.id()); });
+  return check_statements(layout, shard, statements, ask).map([&] {
+    for (const Proposal& each : statements) passed_.insert(each.id());
+  });
+}
+
 Error statement_missing(Day day) {
   return {
       fmt::format("the ledger cannot be sure: {} was closed, but part of its statement is missing. Start the "

@@ -6,6 +6,8 @@
 // against its lines.
 #pragma once
 
+#include <set>
+
 #include "ledger/query/query.h"
 
 namespace sidelink::ledger {
@@ -17,6 +19,17 @@ Result<std::vector<uint64_t>> weigh_statements(const Layout& layout, Shard shard
 // Succeeds once a majority holds all of each of them that has a manifest.
 Result<> check_statements(const Layout& layout, Shard shard, std::vector<Proposal> statements,
                           const AskSite& ask);
+
+// Weighing reads all of a shard's cars, so the slices of one bill share what they have weighed.
+class WholeStatements {
+ public:
+  // As check_statements(), for those that have not passed yet. All calls are about one shard.
+  Result<> check(const Layout& layout, Shard shard, std::vector<Proposal> statements, const AskSite& ask);
+
+ private:
+  std::mutex mutex_;
+  std::set<StreamId> passed_;
+};
 
 Error statement_missing(Day day);
 

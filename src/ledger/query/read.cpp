@@ -15,8 +15,14 @@ constexpr int kTriesMax = 3;
 // One shard's bill, for as long as the same days stay closed.
 class ShardReader {
  public:
-  ShardReader(const Layout& layout, Question question, const ClosedDays& days, const AskSite& ask)
-      : layout_(layout), question_(std::move(question)), days_(days), ask_(ask), bill_(question_.grouping) {
+  ShardReader(const Layout& layout, Question question, const ClosedDays& days, const AskSite& ask,
+              WholeStatements& whole)
+      : layout_(layout),
+        question_(std::move(question)),
+        days_(days),
+        ask_(ask),
+        whole_(whole),
+        bill_(question_.grouping) {
     question_.filter.closed = days.statements(filter().day_first, filter().day_last);
   }
 
@@ -49,8 +55,7 @@ class ShardReader {
 
   Result<> add_closed_days() {
     if (filter().closed.empty()) return {};
-    return check_statements(layout_, question_.shard, days_.standing(filter().day_first, filter().day_last),
-                            ask_)
+    return whole_.check(layout_, question_.shard, days_.standing(filter().day_first, filter().day_last), ask_)
         .and_then([&] {
           return question_.grouping.stream || filter().stream ? add_closed_streams()
                                                               : add_lines(Section::kStatements);
@@ -100,11 +105,12 @@ class ShardReader {
 
   Result<> add_adjustments_due() {
     if (filter().due_is_stated) return add_adjustments_stated();
-    return read_adjustments_due(layout_, question_, days_, ask_).map([&](const LateEntriesByCar& late) {
-      for (const auto& [car, due] : late) {
-        for (const BillLine& line : due.lines) add(line);
-      }
-    });
+    return read_adjustments_due(layout_, question_, days_, ask_, &whole_)
+        .map([&](const LateEntriesByCar& late) {
+          for (const auto& [car, due] : late) {
+            for (const BillLine& line : due.lines) add(line);
+          }
+        });
   }
 
   Result<> add_adjustments_stated() {
@@ -127,6 +133,7 @@ class ShardReader {
   Question question_;
   const ClosedDays& days_;
   const AskSite& ask_;
+  WholeStatements& whole_;
   std::mutex mutex_;  // guards the bill
   Bill bill_;
 };
@@ -170,8 +177,9 @@ AskSite ignoring_undecided(AskSite ask) {
 // The ballots are read last too. If none had been written by then, whoever closes later sees all that was
 // read.
 Result<std::vector<BillLine>> read_shard_bill(const Layout& layout, const Question& question,
-                                              const AskSite& ask) {
+                                              const AskSite& ask, WholeStatements* whole) {
   const Filter& filter = question.filter;
+  WholeStatements own_whole;
   Result<ClosedDays> days = read_closed_days(layout, question.shard, ask);
   std::optional<std::vector<StreamId>> closed_when_read;
   Result<std::vector<BillLine>> lines;
@@ -185,7 +193,7 @@ Result<std::vector<BillLine>> read_shard_bill(const Layout& layout, const Questi
     if (closed == closed_when_read) return lines;
     if (tries == kTriesMax) return fail("the ledger cannot be sure: days were closed while it was read");
     closed_when_read = std::move(closed);
-    lines = ShardReader(layout, question, *days, ask).read();
+    lines = ShardReader(layout, question, *days, ask, whole != nullptr ? *whole : own_whole).read();
     if (!lines) return lines;
     days = read_closed_days(layout, question.shard, ask);
   }

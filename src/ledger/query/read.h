@@ -7,6 +7,8 @@
 
 namespace sidelink::ledger {
 
+class WholeStatements;
+
 Result<ClosedDays> read_closed_days(const Layout& layout, Shard shard, const AskSite& ask);
 
 Error being_closed(Day day);
@@ -26,7 +28,7 @@ inline constexpr std::launch kAsideIfPossible = std::launch::async | std::launch
 
 // The bill of the one shard that the question names, as read_bill() would give it.
 Result<std::vector<BillLine>> read_shard_bill(const Layout& layout, const Question& question,
-                                              const AskSite& ask);
+                                              const AskSite& ask, WholeStatements* whole = nullptr);
 
 // The first day, in any of these shards of one store, that has entries and is not closed and archived.
 Result<std::optional<Day>> oldest_open_day(const RowSource& store, const ShardSet& shards);
