@@ -160,6 +160,15 @@ TEST(StationLimit, NoSecondHasMoreThanItsShare) {
   EXPECT_GT(most, 29ms);
 }
 
+TEST(StationLimit, AFallDoesNotSilenceACarForWhatItSentBefore) {
+  StationLimit limit(0.03);
+  const Instant now{1h};
+  ASSERT_TRUE(limit.take(15ms, now));
+  limit.note_busy(0.65);
+  EXPECT_TRUE(limit.take(2ms, now + 100ms));
+  EXPECT_FALSE(limit.take(1ms, now + 100ms)) << "only half of the 5.4 ms were left";
+}
+
 TEST(StationLimit, FallsOnABusyChannel) {
   StationLimit limit(0.03);
   const double quiet = limit.video_share();

@@ -26,16 +26,16 @@ void StationLimit::note_busy(double busy_share) {
 
 double StationLimit::video_share() const { return kVideoPartAimed * share_; }
 
+// A datagram counts by the share that held when it was sent, so a fall slows the car and does not silence it.
 bool StationLimit::has_room(Duration airtime, double share, Instant now) {
   for (; !sent_.empty() && now - sent_.front().first > kCountedFor; sent_.pop_front())
     taken_ -= sent_.front().second;
-  return to_seconds(taken_ + airtime) <= share;
+  return to_seconds(taken_) * share_ / share_most_ + to_seconds(airtime) <= share;
 }
 
 bool StationLimit::take(Duration airtime, Instant now) {
   if (!has_room(airtime, share_, now)) return false;
-  sent_.emplace_back(now, airtime);
-  taken_ += airtime;
+  taken_ += sent_.emplace_back(now, from_ms(to_ms(airtime) * (share_most_ / share_))).second;
   paid_until_ =
       std::min(std::max(paid_until_, now) + from_seconds(to_seconds(airtime) / video_share()), now + 1s);
   return true;
