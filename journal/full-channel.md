@@ -65,7 +65,21 @@ Over 30 s of seed 1, `passing` misses 13.98% as before, and `jam` 69.0% in place
 The text of EN 302 571 could not be had. Its formula is taken from open source code that cites clause 4.2.10.2 of V2.1.1. At 3%, `passing` on seed 201 missed 55% (47 points of them skipped), was blank for 4.9% and lost 7.5% of beacons, at 0.28 Mbps.
 That run cut five frames short at the limit, it seems, which the checker took for frames withheld. Frames are since begun only with room for three, and the first 40 s of that seed then kept every promise.
 
+That was not the whole cause. A stream spent its second's share early, and then fell silent for over 200 ms, which ended it. Its viewers had to join again, and that broke `direct_video_interrupted`.
+A stream now skips a picture whenever it is 40 ms ahead of an even pace. Two streams of twice the median detail were blank for 6.5% of the time, and are now for 1.6%. `passing` went from 3.8 to 2.2%, and kept every promise.
+
+In `jam` at 3%, three senders could not even say that they waited. Their limit had fallen, and was held against all that they had sent in the second before. The rule is a pause after each datagram,
+so each now counts by the share that held when it was sent.
+
+A second search did not find the standard's text either. It found the same formula, the 3% and the 25 ms in one more reading of another program's source.
+
+## Telling a viewer to wait
+
+In 40 s of `jam`, 86 viewers had to wait. Half heard so within 0.02 s of asking, and 95% within 0.21 s. Two took 1.1 and 1.6 s, which we did not trace.
+A stream that is only in doubt still hesitates for up to 600 ms. At 450 ms, a car that had just started jumped the queue, because a waiting stream's offers are 480 ms apart.
+
 ## What stands in the way
 
 In `jam` 14% of video packets were lost on seed 1, and the cap at 0.28 Mbps refuses most repairs: 2,264 of the 3,600 sent frames that were missed. Beacons collide with about 20 video packets a second, whatever the turns do.
 Fewer streams would meet the limits on beacons and misses, and miss the one on blank time. In `jam-nr`, two or three viewers in each run still go without rescues, which breaks promise 5.
+[Complaints](complaints.md) and [colliding reservations](colliding-reservations.md) take both up.
