@@ -284,7 +284,7 @@ bool ReceiverPath::post(SiteId site, wire::UpMessage message, int64_t kept, Inst
 
 // A modem that has slept hears nothing for up to a third of a second, but sending wakes it at once.
 void ReceiverPath::wake_modem(FrameNumber frame, Instant now) {
-  if (!usable(now)) return;
+  if (!usable(now) || round_trip().too_slow()) return;
   const Instant busy_at = link_.sessions().busy_at();
   if (now - busy_at < kModemAwake) return;
   if (context_.modem_sleep.may_sleep())

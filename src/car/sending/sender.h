@@ -44,6 +44,7 @@ class Sender {
 
   StreamId stream() const { return stream_; }
   const SenderPath& path() const { return path_; }
+  SofteningRation& ration() { return granter_.ration(); }
   bool begun() const { return frame_count_ > 0; }
   bool watched() const { return !audience_.empty(); }
   bool awaits_rejoins(Instant now) const { return now < rejoins_until_; }
@@ -60,6 +61,7 @@ class Sender {
   uint32_t frames_behind(Instant capture);
   Instant review_lags(Instant capture);
   void find_common_frames(ReferenceState& state, Instant capture);
+  std::optional<double> strained_bytes_per_s(const ReferenceState& state, Instant capture) const;
   void narrow_to_fair_share(ReferenceState& state, Instant capture);
   void wind_down(Instant now);
   bool owes_video() const;
