@@ -24,6 +24,9 @@ constexpr Duration kReportedFor = 1s;
 constexpr Duration kInTouchFor = 4s;  // as long as a collision burst
 constexpr Duration kRememberedFor = 20s;
 
+// One radio's measure of other traffic errs by about this much. A greater difference is that of two places.
+constexpr double kForeignError = 0.03;
+
 // A key frame may take this many times its stream's usual turn.
 constexpr double kTurnStretchMax = 3;
 
@@ -245,7 +248,7 @@ std::optional<double> Neighbours::foreign_load(std::optional<double> own, Instan
   if (loads.empty()) return {};
   auto* const middle = loads.begin() + (loads.size() - 1) / 2;
   std::ranges::nth_element(loads, middle);
-  return *middle;
+  return own ? std::clamp(*middle, *own - kForeignError, *own + kForeignError) : *middle;
 }
 
 size_t Neighbours::count_on_air(Instant now) const {

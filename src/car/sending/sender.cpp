@@ -475,7 +475,9 @@ void Sender::on_feedback(CarId car, ByteView sealed, bool direct, Instant arrive
   });
   // A receiver that asks for a frame that does not exist has taken a stalled camera for a dead link. After
   // a pause of ours many such requests are waiting, and one notice answers them all.
-  const bool misled = asks_ahead && arrived >= watcher->last_notice;
+  // Under a car's limit pictures are skipped all the time, and such notices would take a tenth of its air.
+  const bool misled =
+      asks_ahead && arrived >= watcher->last_notice && !context_.policy().channel.station_share;
   if (direct && (feedback->notice_wanted || misled)) notify(*watcher, now);
   if (!direct && feedback->notice_wanted) watcher->wants_notice = true;
 }

@@ -21,12 +21,14 @@ struct Outbound {
   std::optional<SourceInfo> source;
   PieceOrder piece_order;
   std::optional<Sender> sender;
+  Instant newest_capture = kLongAgo;  // of a frame that the source has given
   uint64_t stream_bytes_counted = 0;
   Instant radio_dead_since = kNever;
   Instant softening_paid_until = kLongAgo;  // as the last stream left its ration
   FrameNumber first_number = 0;             // the source's, of the frame that is 0 on the wire
   bool renumbers = false;                   // the next frame is to be that one
 
+  void count_skipped(const SourceFrame& frame);
   void count_stream_bytes(Instant now);
   void end_stream(Instant now);
   Sender& open_stream();

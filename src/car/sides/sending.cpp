@@ -1,5 +1,8 @@
 #include "car/sides/sending.h"
 
+#include <cmath>
+#include <utility>
+
 #include "car/sides/parts.h"
 
 namespace sidelink::car {
@@ -12,6 +15,20 @@ void Outbound::count_stream_bytes(Instant now) {
     parts.usage.count_video(sender->stream(), {.stream_bytes = sent - stream_bytes_counted});
   }
   stream_bytes_counted = sent;
+}
+
+// Viewers count the picture before each frame at half rate. They cannot tell how many more the car's limit
+// took.
+void Outbound::count_skipped(const SourceFrame& frame) {
+  const Duration gap = frame.capture - std::exchange(newest_capture, frame.capture);
+  const SharedChannel& channel = parts.context.channel;
+  if (!parts.context.policy().channel.station_share || !sender || !sender->begun() || gap > kCaptureGapMax)
+    return;
+  const double pictures = to_ms(gap) / to_ms(channel.period()) * (channel.halved() ? 2 : 1);
+  const int64_t skipped = std::llround(pictures) - (frame.coverage.cause == Narrowing::kHalfRate ? 2 : 1);
+  if (skipped <= 0) return;
+  const uint64_t missed = static_cast<uint64_t>(skipped) * sender->receiver_count();
+  parts.usage.count_video(sender->stream(), {.due = missed, .missed_full_channel = missed});
 }
 
 void Outbound::end_stream(Instant now) {
@@ -117,6 +134,7 @@ Result<> SendingSide::send_frame(const SourceFrame& given, Instant now) {
 
   SharedChannel& channel = parts_.context.channel;
   channel.note_piece(frame);
+  if (*index == 0) parts_.outbound.count_skipped(frame);
   if (watched() && !channel.has_airtime_for(frame, *index, now)) return {};
   if ((watched() || channel.holds_pieces()) && channel.hold(frame, *index, now)) return {};
   parts_.through_channel(now, [&] { parts_.outbound.send_piece(frame, *index, now); });

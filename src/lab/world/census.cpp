@@ -25,6 +25,7 @@ constexpr double kViewerLoad = 0.004;
 // All traffic together may take this much, with its waits for access, but streams always have a little.
 constexpr double kLoadMax = 0.93;
 constexpr double kLoadMaxInSlots = 0.85;
+constexpr double kBusyMaxInSlots = 0.5;  // blocks that collide are sensed as one, and by then many do
 constexpr double kRoomMin = 0.08;
 constexpr double kSensedShare = 0.7;  // of that time, where there are such waits
 // Other traffic is averaged over so many slots, and a car's figure may be a few slots old.
@@ -113,6 +114,7 @@ void Census::note_busy(uint32_t car, Duration in_all) {
   const Duration foreign = in_all - std::exchange(each.busy, in_all) - std::exchange(each.video_known, 0us);
   const bool slots = group_.direct.nr_v2x && group_.direct.nr_v2x->described;
   const double load = to_ms(foreign) / to_ms(record::kCrowdSlot) / (slots ? 1 : kSensedShare);
+  each.foreign_lately = (each.foreign_lately + load) / 2;
   std::deque<double>& loads = each.foreign_loads;
   loads.push_front(loads.empty() ? load
                                  : std::lerp(loads.front(), load, 1.0 / static_cast<double>(loads.size())));
@@ -120,13 +122,14 @@ void Census::note_busy(uint32_t car, Duration in_all) {
 }
 
 // What streams may take together, by the other traffic at that car. It has two bounds, since that varies.
+// Traffic that has just ended leaves room at once.
 Range Census::room_around(uint32_t car) const {
   const DirectSpec& direct = group_.direct;
   const std::deque<double>& loads = cars_[car].foreign_loads;
   Range foreign{0, 0};
   if (direct.gives_busy_share && !loads.empty()) {
     const auto [low, high] = std::ranges::minmax(loads | std::views::take(kForeignLagSlots));
-    foreign = {loads.size() < kForeignSlots / 2 ? 0 : low, high};
+    foreign = {loads.size() < kForeignSlots / 2 ? 0 : std::min(low, cars_[car].foreign_lately), high};
   }
   const double most = direct.nr_v2x && direct.nr_v2x->described ? kLoadMaxInSlots : kLoadMax;
   const auto room = [&](double load) {
@@ -144,7 +147,8 @@ double Census::real_load(uint32_t car) const {
 // Whether streams that take so much at their smallest leave no room for `more`.
 bool Census::is_full(uint32_t car, double taken, double more) const {
   const double share = (1 - kReckoningError) * group_.direct.channel_share;
-  return taken + more > share || (taken + more > room_around(car).low && real_load(car) + more > share);
+  const double loaded = group_.direct.nr_v2x ? std::min(share, kBusyMaxInSlots) : share;
+  return taken + more > share || (taken + more > room_around(car).low && real_load(car) + more > loaded);
 }
 
 // A stream that its convoy does not decode is only other traffic.

@@ -53,6 +53,7 @@ class Census {
     double unskipped_load = 0;
     Duration busy{};
     Duration video_known{};            // in this slot
+    double foreign_lately = 0;         // over about two slots
     std::deque<double> foreign_loads;  // a running mean, at each of the last slots; the newest first
     std::deque<std::pair<Instant, Duration>> sent;  // in the last second
     Duration sent_in_all{};
