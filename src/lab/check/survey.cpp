@@ -9,6 +9,7 @@
 
 #include "base/number.h"
 #include "lab/check/figures.h"
+#include "lab/check/limit_rule.h"
 #include "lab/check/stages.h"
 #include "lab/record/archive.h"
 
@@ -82,6 +83,7 @@ void survey_convoy(const Convoy& convoy, const SiteFaults& faults, Findings& fin
   check_closed_days(convoy, findings);
   check_direct_video(convoy, faults, findings);
   check_repair_paths(convoy, faults, findings);
+  check_limits(convoy, faults, findings);
   check_channel(convoy, findings);
   measure_channel(convoy, findings);
   measure_frames(convoy, findings);
@@ -176,6 +178,7 @@ void conclude(const RunInfo& run, Findings& findings) {
   conclude_late_sent(run, findings);
   conclude_ledger(run, findings);
   conclude_rescues(run, findings);
+  conclude_limits(run, findings);
 }
 
 }  // namespace sidelink::lab::check

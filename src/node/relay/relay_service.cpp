@@ -217,7 +217,8 @@ Result<> RelayService::start_servers() {
                                                     : deliveries_->answer(giver, request);
            },
        .is_public = fleet::asks_only_for_records,
-       .catch_up = std::bind_front(&Deliveries::catch_up, &*deliveries_)});
+       .catch_up = std::bind_front(&Deliveries::catch_up, &*deliveries_),
+       .is_for_readers = fleet::asks_only_for_settings});
   if (!queries) return blame(config_.member.file, "query_listen", queries.error());
   queries_ = std::move(*queries);
   files_.start();
