@@ -40,6 +40,26 @@ That is the known issue A35, which this does not mend.
 
 With the first fit, complaints gave `jam` only a point, because no frame fitted one packet either way.
 
+## All together, on fresh seeds
+
+The old product and the new ran by turns on a quiet machine, on seeds 301 to 303, both with the second fit (053df55d and c10259ab). A pair is cellular alone, and then both paths.
+
+| | missed, before | after | of those sent, before | after | beacons, before | after |
+| --- | --- | --- | --- | --- | --- | --- |
+| `passing` | 14.7, 1.6 | 14.4, 1.6 | | | 9.9, 10.9 | 9.5, 10.1 |
+| `passing-nr` | 7.3, 1.9 | 6.4, 2.0 | | | 0.9, 0.9 | 0.7, 0.7 |
+| `passing` at 3% | 49, 42 | 40, 28 | 12.5, 2.8 | 11.0, 1.8 | 7.5, 7.9 | 7.0, 7.3 |
+| `jam` | 69, 65 | 64, 57 | 22.3, 5.5 | 19.7, 4.2 | 12.7, 13.7 | 11.5, 12.0 |
+| its worst seed | 70, 66 | 66, 59 | 23.4, 6.6 | 21.0, 5.1 | 13.1, 14.2 | 12.0, 12.5 |
+| `jam` on real processes, 25 s | 67, 61 | 55, 53 | 25.0, 6.5 | 20.9, 7.1 | 13.0, 14.2 | 12.3, 13.7 |
+| `jam-nr` | 11.8, 9.8 | 8.9, 6.5 | 11.1, 7.3 | 8.6, 5.8 | 4.5, 5.0 | 2.5, 3.2 |
+| `jam-nr` at a fixed size | 98, 97 | 98, 97 | 89, 82 | 93, 86 | 7.5, 8.5 | 6.9, 8.0 |
+
+Lone streams are unchanged to the frame: `nr-v2x` misses 6.6% and `real-street` 6.8%. The gain in `jam` is smaller than in the trials, whose fit was kinder at an age of two pictures and whose runs were shorter.
+Fixed streams in `jam-nr` lose four points more of what they send. We did not find why.
+
+**A forest overfills a jam.** A stream claims one packet until its frames show more, so at first three times too many begin, and each then has its 30 s. A waiting stream's key frames could give a first guess, at about a third of their size.
+
 ## What lost
 
 - **Wider guards between turns** (up to 3 ms) gave four points while most frames had two packets, and nothing after the second fit. With resends they cost 1.4 points, since a frame waits longer.

@@ -71,6 +71,9 @@ A stream now skips a picture whenever it is 40 ms ahead of an even pace. Two str
 In `jam` at 3%, three senders could not even say that they waited. Their limit had fallen, and was held against all that they had sent in the second before. The rule is a pause after each datagram,
 so each now counts by the share that held when it was sent.
 
+Viewers count only the pictures that half rate skips, so the sender counts the rest for the ledger. It also no longer answers each request for a picture that it skipped, which took a tenth of its air.
+A scene of twice the median detail needs the whole limit at 7.5 frames a second, so a key frame is still dropped now and then. More headroom and longer gaps did not help.
+
 A second search did not find the standard's text either. It found the same formula, the 3% and the 25 ms in one more reading of another program's source.
 
 ## Telling a viewer to wait

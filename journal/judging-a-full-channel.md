@@ -19,6 +19,16 @@ The [check from outside](outside-check-0.8.0.md#the-checker-and-the-models) foun
 One case is looser than in 0.7.0, on purpose: a stream beyond 500 m counts if it is really decoded. That was a known false alarm.
 Skips that the encoder makes by itself are still not judged here, since a slow computer or a thin stream may cause them. They count as missed.
 
+## What the stricter rule found
+
+Generated frames that shrink kept it at once. Frames of fixed size did not.
+
+- On the road, streams began where their own car had no room, since they went by their neighbours' median. That median is now held within 3 points of the car's own measure.
+- The checker was slow to see that traffic had ended, so its bound for beginning now follows a fall at once.
+- In `jam-nr`, 29 streams "waited with room" while 45% of packets were lost. Blocks that collide are sensed as one, so the busy ratio understates the load. With slots, the real load is therefore compared with 50%.
+
+About one stream in a run of the fixed road still waits where the checker sees room. That is untraced.
+
 ## What we learnt
 
 The product calls `jam` full at 93% by its own reckoning, but the real load is then about 75%, at a busy ratio of 46%. Its claims have an allowance for short messages, which the measured load holds as well.
