@@ -24,6 +24,7 @@ constexpr double kSensedShare = 0.7;
 constexpr double kLoadMax = 0.7;
 constexpr double kLoadMaxInSlots = 0.5;  // where nothing announces a resend, and nobody listens first
 constexpr double kLoadMaxInCompany = 0.95;
+constexpr double kBusyForeignLoad = 0.2;
 constexpr double kNearlyFull = 0.85;  // of the share
 
 // One ration is this much of the room, and can be saved up for a burst.
@@ -41,7 +42,9 @@ void AirGauge::note_reading(double busy_share, Instant now) {
   // What was only counted may have been far too little.
   const Duration decoded = std::exchange(decoded_, 0us);
   if (!has_readings(now)) {
-    measured_for_ = read_for_ = 0us;
+    read_for_ = 0us;
+    measured_for_ = kSlot;
+    load_ = usual_load_ = busy_share / kSensedShare;
   } else if (const Duration span = now - read_at_; span > 0us && !deaf_) {
     read_for_ += span;
     const double foreign = busy_share - to_ms(decoded) / to_ms(span);
@@ -86,6 +89,14 @@ double AirGauge::busy_share() const { return load_ * kSensedShare; }
 double AirGauge::limit() const { return in_company_ ? std::max(share_, kLoadMaxInCompany) : share_; }
 
 double AirGauge::room() const { return measured_for_ > 0us ? limit() - std::max(load_, usual_load_) : 0; }
+
+bool AirGauge::is_busy(Instant now) const { return foreign_load(now) > kBusyForeignLoad; }
+
+bool AirGauge::has_room() const {
+  // A count stands in only once a radio that reads the load would have done so.
+  if (read_at_ == kLongAgo && measured_for_ < 2 * kSlot && !in_company_) return false;
+  return room() > 0 && (in_company_ || std::min(load_, usual_load_) <= kNearlyFull * share_);
+}
 
 bool AirGauge::is_nearly_full() const { return usual_load_ > kNearlyFull * limit(); }
 

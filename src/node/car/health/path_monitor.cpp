@@ -50,7 +50,9 @@ std::string PathMonitor::trouble(const car::Car& core) const {
                          to_ms(core.last_round_trip()->took), to_ms(kFrameDeadline));
     case kWaiting:
       if (!relay) return "the car that it watches has no relay";
-      return fmt::format("relay {} answers, but a receiver is not heard through it", raw(*relay));
+      return fmt::format(
+          "relay {} answers, but a receiver is not heard through it, or has no repairs by a stop or a limit",
+          raw(*relay));
     case kSearching:
       if (silent_looks_ < kSilentLooks) return "no relay answers";
       // A relay of an earlier release drops what it cannot read, so its silence is the only sign of it.
@@ -89,6 +91,8 @@ void PathMonitor::add_metrics(Metrics& out, const car::Car& core) {
   }
   const car::MonthStatus month = core.month().status();
   out.gauge("month_bytes", "Cellular bytes in this month", month.bytes);
+  out.gauge("month_whole", "Whether it has counted all of the month, or a relay has told it",
+            month.whole ? 1 : 0);
   if (month.limit) out.gauge("month_limit_bytes", "Its own monthly limit", *month.limit);
   if (const auto trip = core.last_round_trip())
     out.gauge("round_trip_seconds", "The last round trip to a relay", to_seconds(trip->took));
