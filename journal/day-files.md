@@ -38,14 +38,14 @@ The first three parts are the **statement**, which is 1% of the file and is kept
 
 - **Today's statement is not that small one.** It has a line for each car and site, which is just where the car has been. So those lines are detail here, and the two sums stand apart.
 - **Any part is proved by reading the head and at most one page of the index.** A file that is cut short, altered or of another fleet fails at a part that the error can name.
-- **The salt is a hash of the car's legs,** taken with another prefix than the index's. Without one, a car's total and 1,024 guesses would give the site of a short day. Legs have random names, so nobody can guess them.
+- **The salt is a hash of the car's legs,** taken with another prefix than the index's. Without one, a car's total and a guess for each site would give the place of a short day. Legs have random names, so nobody can guess them.
   A random salt would do as well, but this one makes the same entries give the same bytes, which backups and the conversion need.
 - **The legs are not compressed again.** `zstd -3` took 0.4% off a file.
 - The head also says whether any late entry in the file is undated, so that the search for one need not open every closed day.
 
 ### What the trial measured
 
-A program of 60 lines wrote 31 such files for one shard, with the product's `pack_legs`, `put_figures` and `Bill`, and read them back with every hash checked. Its head had only the pages. The cars are a model: 30 streams a day on average,
+A small program wrote 31 such files for one shard, with the product's `pack_legs`, `put_figures` and `Bill`, and read them back with every hash checked. Its head had only the pages. The cars are a model: 30 streams a day on average,
 log-normally, with one taxi in a hundred, and parked one day in five. DuckDB 1.5.1 had the same lines by car, day and site in its own table, with 14 figures each, on one thread. Both gave the seeded totals.
 Times are CPU time, the median of three runs (the mean of two for DuckDB's smaller last row), with the files in the page cache, on a busy AMD EPYC with SHA instructions.
 
@@ -60,7 +60,7 @@ Times are CPU time, the median of three runs (the mean of two for DuckDB's small
 | one car's month by day and site | 0.5 ms | | 0.6 ms | |
 | checking a whole file | 5 ms | | 51 ms | |
 
-For the whole fleet of 400,000 that is 1.1 GB a day, and 100 GB on each relay after 548 days. A month by car takes 2.9 CPU-s beside DuckDB's 2.2, and one by car and site 13 beside 5.7.
+For the whole fleet of 400,000 that is 1.1 GB a day, and 100 GB on each relay after 548 days. A month by car then takes 2.9 CPU-s beside DuckDB's 2.2, and one by car and site 13 beside 5.7. All of these are calculated.
 The file is 3% smaller than the keys and payloads of today's rows, so **room is no gain**.
 
 A month by car grew 12.5 times for 9.6 times the cars, which **misses** the limit of twelve for ten. The trial adds each line to `Bill`'s tree, which is the likely cause. The pages are sorted by car, so the
@@ -182,7 +182,7 @@ That is seven rows of the known issues. **This section is the least sure, and ha
 ## Catching up, moving and scrubbing
 
 An empty home pulls the ballots, orders and other small rows as today. Open days are 7 MB each for a shard even as datagrams, which would take 280 s for a relay's 43 shards. So it fetches each as a draft over TLS, merges that, and lets `Puller` find the rest.
-It takes today first, and votes on each day once it has caught up on it, which is `homes.pml`'s rule for each row. The store's 400,000 entries a second then set the time, for 13 million entries a day.
+It takes today first, and votes on each day once it has caught up on it, which is `homes.pml`'s rule for each row. The store then sets the time: 0.7.0's saved 400,000 entries a second, and a relay has 13 million for each day. [Sorted runs](sorted-runs.md) should be quicker, since a copy makes one run.
 
 Then it fetches files, newest first, from several homes at once, resuming by offset and checking as it goes. `/ready` means that it votes. `status` and `lost_disks` count it as lost until it has every file, so an operator is never told too early that the next disk may go.
 A move copies files in its leisurely first step, and a new home is `filled` only once it has all that a sealed majority names. Old homes delete files when they delete rows today.
@@ -291,7 +291,16 @@ but for step 8's next close. If time is short, leave out 7: today's rules of dou
 A bill in slices weighed each statement of the whole shard again for each slice, so a month by site was quadratic. The slices now share what they have weighed (`WholeStatements`), and so does the search for late entries.
 The last slice weighs anew, since a loss past the cover in the middle of a bill puts no closed day in doubt, and only the weighing would show it.
 
-MEASURED
+Five real relays on four busy cores had 31 closed days of one shard, without legs, and the other shards were empty. `ledger --month --by site` was run with 7a2c95e1 and with the mend in turn, and every total was right.
+
+| one shard | CPU-s of the command and the relays | MB sent | the command's peak, MB |
+| --- | --- | --- | --- |
+| of 400,000 cars, before | 4.8, 4.5, 4.2 | 33 | 212 to 225 |
+| after | 2.5, 2.4, 2.9 | 16 | 167 to 175 |
+| of 4 million, before, run once | 259 | 1,838 | 2,685 |
+| after | 10.3, 10.6, 10.9 | 81 | 352 to 411 |
+
+That is linear now, and still far over the limit, which is 10 CPU-s for all 256 shards of the smaller fleet.
 
 One car's month still weighs its whole shard once, and a month by car still holds 64 shards at a time. Only the files end those.
 
