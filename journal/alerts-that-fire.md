@@ -36,3 +36,9 @@ Real Prometheus 2.42 with the shipped rules and 15 s between scrapes, three rela
 Two cars with one key are found by a run that is heard 10 s after a newer one began. That needs both at one relay. The ledger's homes see both runs wherever they drive, so they could find the rest.
 
 The dashboard's queries are run against that Prometheus. No Grafana was at hand, so its layout has not been seen.
+
+## Prometheus's own default
+
+Those runs scraped every 15 s. With the manual's config, which scrapes once a minute, a model that tested from outside found that no page fired: a rate over one minute has one sample, and an increase over two was
+true for one evaluation, where `for: 1m` needs two. Rates now span 150 s, and the increase 4 minutes. `test_alert_rules.py` first passed the old rules, because its samples fell exactly on the windows' edges. With samples
+61 s apart it failed the three alerts, and passes now.

@@ -71,7 +71,24 @@ The other, seed 791, was 310 bytes short, and showed two bugs:
 After both, 1 of 1,500 seeds fails, the same 309. The search's limits are small, and its runs short. A planted bug that never paused at a limit passed 40 seeds, since few cars spend a whole reserve,
 so `tests/sim/limits_test.cpp` pins where repairs stop.
 
+## Promise 5 under limits
+
+A car that says that it is barred has no path meanwhile, and `limit_rule.cpp` believes it only if the settings and the meter agree. A quarter of the search's seeds draw limits.
+
+Short runs were not the main reason why the planted bug had passed. Sizes were judged only in runs within one month and with at most one wrong clock. But the usual midnight is a new year's, and half of all groups have wrong clocks,
+so two of 19 sampled runs were judged to their end. Now the size of the clocks' error counts, and most seeds with limits move midnight away and last 8 s longer.
+
+| planted | caught by | first at seed |
+| --- | --- | --- |
+| the path never pauses at a limit | `repair_while_barred` | 5 |
+| the car never says that it is at its limit | only by its lost path before that change, and by `not_barred` after | 142, then 94 |
+
+The longer runs failed seed 37 of `--limits` with `video_figures`. The car was right: 251 frames of its first run and the 451 that it held are the meter's 701, to a frame. The checker had taken the ledger's sum of both runs off
+the second run's held count. For a barred car it now sets the earlier runs' frames apart, by the meter.
+
 ## A partition, on real processes
+
+`test_limit_partition.py` now does this under a limit of 6 MB, whose stated excess is 8 MB. The carrier counted 10.0 MB.
 
 Five relays and two streams of two cars ran in network namespaces on a shared machine, under a fleet's limit of 12 MB, whose stated excess is 8 MB. After 8 s, two relays and one stream were cut off from the rest for 90 s.
 That stream stopped at 1.5 MB a car, and said that no relay could tell what was left. The other went on until the ledger showed 12 MB. The settled bill was 14.4 MB: the excess is mostly what the cut-off cars had not been able to report.

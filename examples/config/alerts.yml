@@ -1,4 +1,5 @@
 # Prometheus alert rules. They expect the scrape job for relays to be named sidelink-relay.
+# They need a scrape and an evaluation each minute, which is Prometheus's default, or more often.
 # docs/operations.md says what to do about each.
 groups:
   - name: sidelink-relay
@@ -43,7 +44,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is overloaded, and serves {{ $value | humanizePercentage }} of its streams"}
       - alert: LedgerNotSaving
-        expr: rate(sidelink_relay_ledger_entries_expired_total[2m]) > 0
+        expr: rate(sidelink_relay_ledger_entries_expired_total[3m]) > 0
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} finds no majority for its ledger entries"}
@@ -97,8 +98,8 @@ groups:
       # Both of these go on firing until cars are back.
       - alert: RepairsCutOff
         expr: >
-          (sum(increase(sidelink_relay_last_streams_lost_total[2m]))
-             > 2 * sum(increase(sidelink_relay_last_cars_left_total[2m]))
+          (sum(increase(sidelink_relay_last_streams_lost_total[4m]))
+             > 2 * sum(increase(sidelink_relay_last_cars_left_total[4m]))
            or sum(ALERTS{alertname="RepairsCutOff", alertstate="firing"}))
           and sum(sidelink_relay_cars) == 0
         for: 1m
@@ -112,22 +113,22 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "Over half of the cars have left the relays within minutes; {{ $value }} remain"}
-      - record: sidelink:frames_lost:rate1m
+      - record: sidelink:frames_lost:rate
         expr: >
-          rate(sidelink_relay_frames_due_total[1m]) - rate(sidelink_relay_frames_shown_total[1m])
-          - rate(sidelink_relay_frames_missed_elsewhere_total[1m])
+          rate(sidelink_relay_frames_due_total[150s]) - rate(sidelink_relay_frames_shown_total[150s])
+          - rate(sidelink_relay_frames_missed_elsewhere_total[150s])
       - alert: RepairsRescueNothing
         expr: >
-          sum(sidelink:frames_lost:rate1m) > 0.02 * (sum(rate(sidelink_relay_frames_due_total[1m])) > 10)
-          and sum(sidelink:frames_lost:rate1m) > 50 * sum(rate(sidelink_relay_frames_rescued_total[1m]))
-        for: 2m
+          sum(sidelink:frames_lost:rate) > 0.02 * (sum(rate(sidelink_relay_frames_due_total[150s])) > 10)
+          and sum(sidelink:frames_lost:rate) > 50 * sum(rate(sidelink_relay_frames_rescued_total[150s]))
+        for: 1m
         labels: {severity: critical}
         annotations: {summary: "Cars lose {{ $value | humanize }} frames a second, and repairs rescue next to none"}
       - alert: SiteRescuesNothing
         expr: >
-          sidelink:frames_lost:rate1m > 0.02 * (rate(sidelink_relay_frames_due_total[1m]) > 300)
-          and sidelink:frames_lost:rate1m > 50 * rate(sidelink_relay_frames_rescued_total[1m])
-        for: 3m
+          sidelink:frames_lost:rate > 0.02 * (rate(sidelink_relay_frames_due_total[150s]) > 300)
+          and sidelink:frames_lost:rate > 50 * rate(sidelink_relay_frames_rescued_total[150s])
+        for: 2m
         labels: {severity: warning}
         annotations: {summary: "Repairs rescue next to no frames at {{ $labels.instance }}"}
       - alert: CarTwins

@@ -41,8 +41,8 @@ Day first_open_day(const std::vector<BillLine>& lines, Day from, Day today) {
 
 Result<Settings> Settings::of(const fleet::Edition& edition) {
   return fleet::parse_settings(fleet::text_in(edition).value_or(""), fleet::kSettingsName)
-      .map([&](fleet::SettingsPlan plan) {
-        Settings settings{edition.head.stamp.digest, std::move(plan)};
+      .map([&](fleet::SettingsPlan parsed) {
+        Settings settings{edition.head.stamp.digest, std::move(parsed)};
         add_slips(edition, settings.slips);
         return settings;
       });

@@ -20,10 +20,11 @@ BEGAN, ENDS = "month_start_timestamp_seconds", "month_end_timestamp_seconds"
 MONTH: Series = {"month_age_seconds": 2, BEGAN: 0, ENDS: 30 * DAY}
 LIMIT: Series = MONTH | {"limit_bytes": 30_000}
 LOSSY: Series = {"frames_due_total": "0+60000", "frames_shown_total": "0+54000"}
-USELESS: Series = LOSSY | {"frames_missed_elsewhere_total": 0, "frames_rescued_total": ("0+600", "0+60")}
+USELESS: Series = LOSSY | {"frames_missed_elsewhere_total": 0,
+                           "frames_rescued_total": ("0+600", "0+600x3 1860+60")}
 UP = 'up{job="sidelink-relay"}'
 
-# The minute by which it must fire, and what it needs.
+# The minute by which it must fire, and what it needs. Repairs stop in minute 3.
 CASES: dict[str, tuple[int, Series]] = {
     "RelayDown": (2, {UP: (1, 0)}),
     "SeveralRelaysOut": (2, {UP: 0, "ready": (1, 0)}),
@@ -44,11 +45,11 @@ CASES: dict[str, tuple[int, Series]] = {
     "LedgerArchiveWanted": (1, {"ledger_archive_wanted": (0, 1)}),
     "CarsExpiring": (16, {"cars_expiring": (0, 1)}),
     "CityFilesDiffer": (16, {'city_version{site="a"}': 2, 'city_version{site="b"}': (2, 1)}),
-    "RepairsCutOff": (5, {"cars": 0, "last_streams_lost_total": "0 3+0",
-                          "last_cars_left_total": ("0 6+0", 0)}),
-    "CarsVanished": (5, {"cars": ("200 200 200 150+0", "200 200 200 50+0")}),
-    "RepairsRescueNothing": (5, USELESS),
-    "SiteRescuesNothing": (5, USELESS),
+    "RepairsCutOff": (8, {"cars": "2x3 0+0", "last_streams_lost_total": "0x3 3+0",
+                          "last_cars_left_total": ("0x3 6+0", 0)}),
+    "CarsVanished": (7, {"cars": ("200 200 200 150+0", "200 200 200 50+0")}),
+    "RepairsRescueNothing": (8, USELESS),
+    "SiteRescuesNothing": (9, USELESS),
     "CarTwins": (1, {"car_twins": (0, 1)}),
     "LimitNear": (1, LIMIT | {"limit_spent_bytes": (23_000, 24_000)}),
     "LimitReached": (1, LIMIT | {"limit_spent_bytes": (29_999, 30_000)}),
@@ -77,7 +78,8 @@ def rule_test(alert: str, troubled: bool) -> Any:
     ]
     fired = f'count(count_over_time(ALERTS{{alertname="{alert}", alertstate="firing"}}[{minutes + 1}m]))'
     check = {"expr": fired, "eval_time": f"{minutes}m", "exp_samples": [{"value": 1}] * troubled}
-    return {"name": f"{alert} {troubled}", "interval": "1m", "input_series": series,
+    # Prometheus scrapes once a minute by default, and not at the moment at which it evaluates.
+    return {"name": f"{alert} {troubled}", "interval": "61s", "input_series": series,
             "promql_expr_test": [check]}
 
 

@@ -25,6 +25,10 @@ def minutes(count: float) -> float:
     return count * 60 / SPEED
 
 
+def sped_up(span: re.Match[str]) -> str:
+    return f"{int(span[1]) * (60_000 if span[2] == 'm' else 1000) // SPEED}ms"
+
+
 class Alerts(NamespaceTest):
     def member(self, role: str, number: int, settings: str = "", prefix: Sequence[str] = ()) -> Member:
         member = super().member(role, number, settings, prefix)
@@ -35,9 +39,7 @@ class Alerts(NamespaceTest):
     def setUp(self) -> None:
         super().setUp()
         self.build_city(ipv6=False)
-        rules = re.sub(
-            r"\b(\d+)m\b", lambda span: f"{minutes(int(span[1])):.0f}s", (CONFIG / "alerts.yml").read_text()
-        )
+        rules = re.sub(r"\b(\d+)([ms])\b", sped_up, (CONFIG / "alerts.yml").read_text())
         (self.folder / "alerts.yml").write_text(rules)
         targets = [f"10.53.{100 + at}.2:{relay.http.split(':')[1]}" for at, relay in enumerate(self.relays)]
         every = f"{minutes(0.25) * 1000:.0f}ms"

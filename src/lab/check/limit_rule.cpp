@@ -22,7 +22,8 @@ int64_t reserve_of(int64_t limit) { return std::max<int64_t>(limit / 100, 200'00
 Instant when_spent(const Convoy& convoy, CarId car, int64_t bytes, bool (*counts)(const MeteredDatagram&)) {
   if (bytes <= 0) return {};
   for (const MeteredDatagram& each : convoy.all<MeteredDatagram>()) {
-    if (each.car == car && counts(each) && (bytes -= each.bytes) <= 0) return each.at;
+    if (each.car == car && counts(each)) bytes -= each.bytes;
+    if (bytes <= 0) return each.at;
   }
   return kNever;
 }

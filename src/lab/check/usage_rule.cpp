@@ -205,15 +205,50 @@ uint64_t frames_asked_in_vain(const Convoy& convoy) {
   return static_cast<uint64_t>(to_seconds(time) * convoy.group().fps);
 }
 
+// What each barred car counted in the runs before its last, by the meter. Such a car holds its last run's
+// counts for long, and the ledger's sum of a leg does not say whose it has.
+std::map<CarId, LedgerVideo> video_of_earlier_runs(const Convoy& convoy) {
+  std::map<CarId, Instant> killed;
+  for (const CarFault& fault : convoy.all<CarFault>()) {
+    if (fault.trouble == CarTrouble::kKilled &&
+        std::ranges::count(convoy.all<SaidBarred>(), fault.car, &SaidBarred::car) > 0)
+      killed[fault.car] = fault.at;
+  }
+  const auto was_kept = [&](CarId car, const Frame& frame) {
+    return killed.contains(car) && frame.capture() < killed.at(car) &&
+           car_keeps_count(convoy, car, frame.capture());
+  };
+  std::map<CarId, LedgerVideo> earlier;
+  for (const Stream& stream : convoy.streams()) {
+    for (const Frame& frame : stream.frames)
+      if (was_kept(stream.sender, frame)) earlier[stream.sender].stream_bytes += frame.bytes_sent();
+    for (const Viewing& viewing : stream.viewings) {
+      for (const Frame& frame : viewing.frames) {
+        if (!was_kept(viewing.receiver, frame)) continue;
+        const FrameAtReceiver& delivery = frame.delivery(viewing.receiver);
+        LedgerVideo& video = earlier[viewing.receiver];
+        ++video.due;
+        video.shown += delivery.shown != kNever ? 1 : 0;
+        video.rescued += delivery.shown != kNever && delivery.decodable_direct > frame.deadline() ? 1 : 0;
+      }
+    }
+  }
+  return earlier;
+}
+
 // A held entry is a running total, of which the ledger may have most already.
 void add_held_video(const Convoy& convoy, LedgerSums& sums) {
+  std::map<CarId, LedgerVideo> earlier = video_of_earlier_runs(convoy);
   const auto lacking = [&](uint64_t LedgerVideo::*count) {
     std::map<std::tuple<CarId, StreamId, SiteId>, uint64_t> legs;
     for (const HeldVideo& held : convoy.all<HeldVideo>())
       legs[{held.car, held.stream, held.site}] += held.*count;
     for (const LedgerVideo& video : convoy.all<LedgerVideo>()) {
-      if (const auto leg = legs.find({video.car, video.stream, video.site}); leg != legs.end())
-        leg->second -= std::min(leg->second, video.*count);
+      const auto leg = legs.find({video.car, video.stream, video.site});
+      if (leg == legs.end()) continue;
+      const uint64_t of_earlier = std::min(earlier[video.car].*count, video.*count);
+      earlier[video.car].*count -= of_earlier;
+      leg->second -= std::min(leg->second, video.*count - of_earlier);
     }
     uint64_t sum = 0;
     for (const auto& [leg, rest] : legs) sum += rest;

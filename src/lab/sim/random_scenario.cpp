@@ -366,8 +366,11 @@ Scenario with_drawn_limits(Scenario scenario, double chance) {
     limits.car_bytes = wire::reserve_in_limit(0) + dice.of("own").below(250'000);
   if (dice.of("has total").chance(0.4))
     limits.total_bytes = 1 + dice.of("total").below(200'000) * scenario.car_count();
-  // Most runs cross into a new month, which would lift a limit before it has had time to be passed.
-  if (dice.of("one month").chance(0.6)) scenario.midnight_at = 1h;
+  // Most runs end, or cross into a new month, before a car could have gone far past its limit.
+  if (scenario.city.day_s == 0 && dice.of("one month").chance(0.7)) {
+    scenario.midnight_at = 12h;
+    scenario.duration_s += 8;
+  }
   if (limits.any() && !dice.of("stops").chance(0.4)) return scenario;
   limits.stopped_share = 0.5;
   limits.stopped_s.low = std::ceil(dice.of("from").unit() * scenario.duration_s / 2);

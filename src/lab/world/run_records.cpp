@@ -92,18 +92,30 @@ std::string describe(const Scenario& scenario, const Group& group) {
   return words;
 }
 
+Duration wall_error_max(const Scenario& scenario) {
+  double ms = 0;
+  for (const Group& group : scenario.groups)
+    ms = std::max({ms, -group.clock_offset_ms.low, group.clock_offset_ms.high});
+  for (const Event& event : scenario.events)
+    if (event.fault == Fault::kClockStep || event.fault == Fault::kRelayClockStep) ms += std::abs(event.ms);
+  return from_ms(ms);
+}
+
 // The relays get new settings at whole seconds. Two clocks that are wrong alike can start a month.
 record::LimitsInfo limits_of(const Scenario& scenario) {
   const LimitsSpec& spec = scenario.limits;
-  const auto month_at = [&](RunTime time) { return wire::month_of(simulated_time(scenario, time)); };
+  const auto month_at = [&](RunTime time, Duration off) {
+    return wire::month_of(simulated_time(scenario, time) + std::chrono::floor<std::chrono::seconds>(off));
+  };
   record::LimitsInfo limits{
       .car_bytes = spec.car_bytes,
       .total_bytes = spec.total_bytes,
       .stopped_from = recorded(from_seconds(std::max(1.0, std::ceil(spec.stopped_s.low)))),
-      .stopped_until = recorded(from_seconds(std::ceil(spec.stopped_s.high))),
-      .month_until = wrong_clock_count(scenario) < 2 ? kNever : Instant{}};
+      .stopped_until = recorded(from_seconds(std::ceil(spec.stopped_s.high)))};
+  const Duration error =
+      kClocksAgreeWithin + (wrong_clock_count(scenario) < 2 ? 0us : wall_error_max(scenario));
   for (RunTime time{}; time < scenario.duration() + 1min && limits.month_until == kNever; time += 1s) {
-    if (month_at(time + kClocksAgreeWithin) != month_at(0s)) limits.month_until = recorded(time);
+    if (month_at(time, error) != month_at(0s, -error)) limits.month_until = recorded(time);
   }
   for (uint32_t car = 1; spec.stopped_share > 0 && car <= scenario.car_count(); ++car) {
     if (Dice(scenario.seed).of("stopped")[car].chance(spec.stopped_share))

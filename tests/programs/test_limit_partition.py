@@ -20,7 +20,9 @@ def spent(*cars: Member) -> float:
 
 class LimitPartition(NamespaceTest):
     def stream(self, sender: int, viewer: int) -> tuple[Member, Member]:
-        cars = self.car(sender, GENERATED), self.car(viewer, watching(sender))
+        camera = self.parked_car(sender, "budget_percent = 50\n" + GENERATED)
+        camera.config.write_text(camera.config.read_text().replace("[direct]", "[direct]\nadaptive = false"))
+        cars = camera.start(), self.car(viewer, watching(sender))
         lose = "iifname radio0 udp length gt 600 numgen inc mod 45 lt 6 drop"
         self.shell(cars[1].prefix, f"nft add rule inet radio fade {lose}")
         return cars
@@ -34,8 +36,7 @@ class LimitPartition(NamespaceTest):
 
     def test_each_side_stops_and_the_bill_is_within_the_stated_excess(self) -> None:
         self.build_city(ipv6=False, sites=5)
-        settings = f'total_limit = "{LIMIT // 10**6} MB"\nbudget_percent = 50\nadaptive = false\n'
-        (self.folder / "settings.toml").write_text(settings)
+        (self.folder / "settings.toml").write_text(f'total_limit = "{LIMIT // 10**6} MB"\n')
         self.sidelink("apply")
         until("the excess is stated", lambda: "which it can pass by 8 MB" in self.sidelink("status"))
         near, far = self.stream(1, 2), self.stream(3, 4)
