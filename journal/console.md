@@ -14,6 +14,7 @@ The problem came from trying the product as an operator: sites had only numbers,
 | **Each relay keeps seven samples of its counters** | |
 
 The same samples tell when a relay's cars last fell silent, and whether they said goodbye. That is the rule of the alert `RepairsCutOff`, and `sidelink status` now exits 1 by it.
+A relay that restarts forgets the goodbyes that it heard, which gave a false alarm at night, so the rule holds only if all have run since before the silence.
 "Repairs rescue next to nothing" is shown on the page, but does not change that exit code: half a minute of a stalled computer would meet it.
 
 The first page said "24 cars" of a fleet of eight, because a car keeps sessions at its neighbours. Dots and tables go by streams.

@@ -209,7 +209,8 @@ bool print_doubts(const Result<Verdict>& verdict, std::FILE* out) {
 
 // Relays that no car can reach are all ready. Says whether cars do reach them, as far as that can be known.
 bool print_cut(const std::vector<RelayReport>& reports, std::FILE* out) {
-  const std::optional<console::Finding> cut = console::find_cut(console::statuses_of(reports));
+  const std::vector<const node::RelayStatus*> relays = console::statuses_of(reports);
+  const auto cut = relays.size() == reports.size() ? console::find_cut(relays) : std::nullopt;
   if (cut) fmt::print(out, "{} {}\n", cut->what, cut->advice);
   return !cut;
 }

@@ -14,6 +14,7 @@ constexpr double kFairFrom = 0.05;
 constexpr double kBadFrom = 0.15;
 // Relays that are cut off from their cars together notice it within this time of each other.
 constexpr double kTogetherWithinS = 120;
+constexpr double kSessionLastsS = 20;  // after its car has fallen silent
 // Fewer streams than this can leave one site's coverage together.
 constexpr uint64_t kSiteCutStreamsMin = 3;
 constexpr uint64_t kLostFramesMin = 30;
@@ -101,6 +102,8 @@ std::optional<Finding> find_cut(std::span<const node::RelayStatus* const> relays
   uint64_t lost = 0;
   uint64_t left = 0;
   for (const node::RelayStatus* relay : relays) {
+    // One that has started since may have heard the goodbyes, and forgotten them.
+    if (static_cast<double>(relay->uptime_s) < age_s + kSessionLastsS) return {};
     if (relay->recent.silence_age_s > age_s + kTogetherWithinS) continue;
     lost += relay->recent.streams_lost;
     left += relay->recent.cars_left;
@@ -141,7 +144,8 @@ std::vector<Finding> diagnose_fleet(const std::vector<SiteReport>& reports) {
   if (relays.empty())
     return {{Health::kDown, "No relay answers this console.",
              "Check the way to them, and that the console's key and city file are current."}};
-  if (auto cut = find_cut(relays)) findings.push_back(std::move(*cut));
+  if (auto cut = find_cut(relays); cut && relays.size() == reports.size())
+    findings.push_back(std::move(*cut));
   Video video;
   std::set<uint32_t> twins;
   for (const node::RelayStatus* relay : relays) {

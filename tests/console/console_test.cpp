@@ -312,15 +312,17 @@ TEST_F(Answers, SaysWhyVideoIsBadAtASite) {
 }
 
 TEST(Cut, IsToldFromAQuietNightByTheLastSilenceAlone) {
-  const auto is_cut = [](const node::Recent& one, const node::Recent& other, uint64_t cars = 0) {
-    const node::RelayStatus first{.cars = cars, .recent = one};
-    const node::RelayStatus second{.recent = other};
+  const auto is_cut = [](const node::Recent& one, const node::Recent& other, uint64_t cars = 0,
+                         uint64_t uptime_s = 9000) {
+    const node::RelayStatus first{.uptime_s = 9000, .cars = cars, .recent = one};
+    const node::RelayStatus second{.uptime_s = uptime_s, .recent = other};
     return find_cut(std::array{&first, &second}).has_value();
   };
   const node::Recent lost{.silence_age_s = 600, .streams_lost = 1};
   EXPECT_FALSE(is_cut({}, {}));
   EXPECT_TRUE(is_cut(lost, {}));
   EXPECT_FALSE(is_cut(lost, {}, 1));
+  EXPECT_FALSE(is_cut(lost, {}, 0, 500));
   EXPECT_FALSE(is_cut(lost, {.silence_age_s = 60, .cars_left = 1}));
   EXPECT_TRUE(is_cut(lost, {.silence_age_s = 6000, .cars_left = 9}));
 }
