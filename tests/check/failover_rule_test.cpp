@@ -487,6 +487,19 @@ TEST(FailoverRule, ARelayThatLosesRepairsIsTimedFromTheFirstThatItLoses) {
   EXPECT_EQ(failover_ms(drive), 2000);
 }
 
+TEST(FailoverRule, AFloodedRelayIsTimedFromTheFirstUploadThatItLeavesUnserved) {
+  Drive drive = drive_with({at(1s), kHome, SiteTrouble::kFlooded, at(15s)});
+  drive.rescue(50);
+  EXPECT_THAT(drive.broken(), nothing());
+  drive.lose(100);
+  drive.ask(100);
+  drive.upload(100);
+  drive.round_trip(at(5997ms));
+  EXPECT_THAT(drive.broken(), only(kNoRepairPath));
+  drive.round_trip(at(5996ms));
+  EXPECT_THAT(drive.broken(), nothing());
+}
+
 TEST(FailoverRule, ARelayThatLosesRepairsIsClearedOnlyByARepairOrOnceItHasMended) {
   const auto probe_it = [](Drive& drive) {
     drive.round_trip(at(5s));

@@ -39,9 +39,9 @@ bool SiteFaults::running(SiteId relay, Instant at) const {
 }
 
 bool SiteFaults::sound(SiteId relay, Instant at) const {
-  return running(relay, at) && !too_slow(relay, at) && !has(relay, SiteTrouble::kRepairsDropped, at) &&
+  return running(relay, at) && !too_slow(relay, at) &&
          std::ranges::none_of(injected_, [&](const SiteFault& fault) {
-           return fault.site == relay && fault.cut_from_cars && in_force(fault, at);
+           return fault.site == relay && (fault.cut_from_cars || loses_repairs(fault)) && in_force(fault, at);
          });
 }
 

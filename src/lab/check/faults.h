@@ -32,6 +32,11 @@ inline bool fails_relay(const SiteFault& fault) {
          fault.trouble == SiteTrouble::kCut || fault.trouble == SiteTrouble::kLagging;
 }
 
+// Those in which a relay may answer a stream, and yet lose its repairs.
+inline bool loses_repairs(const SiteFault& fault) {
+  return fault.trouble == SiteTrouble::kRepairsDropped || fault.trouble == SiteTrouble::kFlooded;
+}
+
 class SiteFaults {
  public:
   SiteFaults(const record::RunInfo& run, std::vector<SiteFault> faults);

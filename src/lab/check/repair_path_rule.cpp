@@ -36,11 +36,22 @@ bool depends_on(const Convoy& convoy, const Stream& stream, CarId car, SiteId re
   return false;
 }
 
+// Whether its relay sent the stream any repair within a deadline of it.
+bool is_followed_by_a_repair(const Stream& stream, const MeteredDatagram& grant) {
+  for (auto next = std::ranges::lower_bound(stream.cellular, grant.at, {}, &MeteredDatagram::at);
+       next != stream.cellular.end() && (*next)->at <= grant.at + kFrameDeadline; ++next)
+    if ((*next)->kind == CellularKind::kRepair && (*next)->relay == grant.relay) return true;
+  return false;
+}
+
+// The emulator drops them for a relay that drops repairs. A flooded one does so itself.
 std::set<Instant> find_lost_grants(const Stream& stream, const SiteFault& fault) {
   std::set<Instant> lost;
   for (const MeteredDatagram* datagram : stream.cellular) {
-    if (is_grant(*datagram) && datagram->relay == fault.site && datagram->fate == CellularFate::kLost &&
-        in_force(fault, datagram->at))
+    if (!is_grant(*datagram) || datagram->relay != fault.site || !in_force(fault, datagram->at)) continue;
+    const bool was_lost = datagram->fate == CellularFate::kLost;
+    if (fault.trouble == SiteTrouble::kFlooded ? !was_lost && !is_followed_by_a_repair(stream, *datagram)
+                                               : was_lost)
       lost.insert(datagram->at);
   }
   return lost;
@@ -49,7 +60,7 @@ std::set<Instant> find_lost_grants(const Stream& stream, const SiteFault& fault)
 // When the fault struck the stream: as it began, and whenever one of the stream's cars came to its site. A
 // relay that only loses repairs strikes with each that it loses.
 std::set<Instant> find_strikes(const Convoy& convoy, const Stream& stream, const SiteFault& fault) {
-  if (fault.trouble == SiteTrouble::kRepairsDropped) return find_lost_grants(stream, fault);
+  if (loses_repairs(fault)) return find_lost_grants(stream, fault);
   std::set<Instant> strikes;
   if (!fails_relay(fault)) return strikes;
   const auto consider = [&](CarId car, Instant from, Instant until) {
@@ -70,8 +81,8 @@ std::set<Instant> find_strikes(const Convoy& convoy, const Stream& stream, const
 Instant check_recovery(const Convoy& convoy, const RepairPath& path, Instant from, const SiteFault& fault,
                        Findings& findings) {
   const Viewing& viewing = path.viewing();
-  const Instant restored = fault.trouble == SiteTrouble::kRepairsDropped ? path.first_way_past(fault, from)
-                                                                         : path.first_round_trip(from);
+  const Instant restored =
+      loses_repairs(fault) ? path.first_way_past(fault, from) : path.first_round_trip(from);
   const Interval wait{from, std::min(restored, viewing.until)};
   if (from >= wait.until) return restored;
   findings.failover.whole_wait_ms.raise(to_ms(wait.until - from));
@@ -115,12 +126,11 @@ Interval check_fault(const Convoy& convoy, const RepairPath& path, const SiteFau
   for (const Instant strike : strikes) {
     // A receiver has no one to reach before it has heard the stream, and loses no repair before it has
     // joined.
-    const Instant from =
-        std::max(strike, fault.trouble == SiteTrouble::kRepairsDropped ? path.joined() : path.first_heard());
+    const Instant from = std::max(strike, loses_repairs(fault) ? path.joined() : path.first_heard());
     if (from >= fault.until || from <= checked) continue;
     restored = std::min(restored, check_recovery(convoy, path, from, fault, findings));
     // Repairs that are lost until the stream has got past the relay are all part of one failure.
-    checked = fault.trouble == SiteTrouble::kRepairsDropped ? path.first_way_past(fault, from) : from;
+    checked = loses_repairs(fault) ? path.first_way_past(fault, from) : from;
   }
   return {restored, std::max(fault.until, restored + kRescuesWatchedFor)};
 }

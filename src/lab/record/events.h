@@ -169,6 +169,7 @@ enum class SiteTrouble : uint8_t {
   kStalled,  // the relay's process was measured not to run
   kLagging,
   kRepairsDropped,
+  kFlooded,
 };
 
 // A replacement or a twin is a site's second process, and has a disk of its own.

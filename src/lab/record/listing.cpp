@@ -110,7 +110,7 @@ struct Describer {
 
 const char* name_of(SiteTrouble trouble) {
   return pick(trouble, std::array{"blackout", "cell_outage", "kill", "pause", "cut", "slow_disk", "full_disk",
-                                  "stall", "lag", "drop_repairs"});
+                                  "stall", "lag", "drop_repairs", "flood"});
 }
 
 const char* name_of(CarTrouble trouble) {

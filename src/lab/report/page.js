@@ -16,6 +16,7 @@ const faultWords = {
   cut: "the relay is cut off",
   lag: "the relay is too slow",
   drop_repairs: "the relay drops repairs",
+  flood: "the relay is flooded",
   slow_disk: "the relay's disk is slow",
   full_disk: "the relay's disk is full",
   cell_outage: "there is no cellular service",

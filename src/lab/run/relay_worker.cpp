@@ -8,6 +8,7 @@
 #include "lab/disk/faulty_disk.h"
 #include "lab/run/backhaul_port.h"
 #include "lab/run/child.h"
+#include "lab/run/flood_port.h"
 #include "lab/run/trunk_port.h"
 #include "lab/run/worker.h"
 #include "lab/scenario/wall_clocks.h"
@@ -89,7 +90,11 @@ class RelayWorker final : public Worker {
     return {};
   }
 
-  void start(const RunClock& clock) override { end_.zero = clock.zero; }
+  void start(const RunClock& clock) override {
+    end_.zero = clock.zero;
+    floods_ = start_floods(context_.scenario, end_.site, context_.run_setup.relays.at(raw(end_.site)),
+                           std::max<size_t>(context_.orders.at("workers"), 1), clock);
+  }
 
   void obey(const std::string& /*command*/, const ControlMessage& message) override {
     disk_.set_sync_extra(from_ms(message.at("slow_ms")));
@@ -115,6 +120,9 @@ class RelayWorker final : public Worker {
 
   node::PortFilters filters() {
     node::PortFilters all;
+    if (std::ranges::count(context_.scenario.events, Fault::kFlood, &Event::fault) > 0)
+      all.emplace_back(
+          [](node::EventLoop&, node::Port& behind) { return std::make_unique<FloodPort>(behind); });
     if (context_.run_setup.apart) {
       all.emplace_back([this](node::EventLoop& loop, node::Port& behind) {
         auto port = std::make_unique<TrunkPort>(loop, behind, context_.run_setup, trunk_);
@@ -168,6 +176,7 @@ class RelayWorker final : public Worker {
   std::unique_ptr<node::RelayService> service_;
   uint64_t resident_bytes_max_ = 0;
   node::Task reporter_;
+  std::jthread floods_;
 };
 
 }  // namespace

@@ -273,6 +273,8 @@ void read_site_event(const TomlTable& table, const Scenario& scenario, Event& ev
     event.ms = table.number("ms", TomlTable::kRequired, -kClockStepMsMax, kClockStepMsMax);
   } else if (event.fault == Fault::kLag) {
     event.ms = table.number("ms", TomlTable::kRequired, to_ms(kFrameDeadline), kMsMax);
+  } else if (event.fault == Fault::kFlood) {
+    event.load = table.number("load", TomlTable::kRequired, 0.1, 20);
   } else if (event.fault == Fault::kCut) {
     event.one_way = table.boolean("one_way", false);
     event.held = table.boolean("held", false);

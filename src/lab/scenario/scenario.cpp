@@ -50,9 +50,9 @@ Duration CellularSpec::leg_delay_min() const {
 
 const char* name_of(Fault fault) {
   constexpr std::array kNames = {
-      "blackout", "cell_outage",  "kill",     "pause",  "cut",      "slow_disk",        "full_disk",
-      "lag",      "drop_repairs", "replace",  "twin",   "retire",   "relay_clock_step", "clock_step",
-      "kill_car", "stall_uplink", "slow_leg", "detour", "pause_car"};
+      "blackout",   "cell_outage",  "kill",         "pause",    "cut",    "slow_disk", "full_disk",
+      "lag",        "drop_repairs", "flood",        "replace",  "twin",   "retire",    "relay_clock_step",
+      "clock_step", "kill_car",     "stall_uplink", "slow_leg", "detour", "pause_car"};
   return kNames.at(raw(fault));
 }
 

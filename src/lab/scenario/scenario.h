@@ -236,6 +236,7 @@ enum class Fault : uint8_t {
   kFullDisk,
   kLag,
   kDropRepairs,
+  kFlood,
   kReplace,
   kTwin,
   kRetire,
@@ -274,6 +275,7 @@ struct Event {
   bool one_way = false;
   bool held = false;
   double ms = 0;
+  double load = 0;  // of a flood, in what the relay can do
   uint32_t convoy = 0;
   uint32_t car = 0;
 

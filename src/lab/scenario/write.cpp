@@ -92,6 +92,7 @@ void write_event(const Event& event, const KeyWriter& key) {
   if (event.fault == Fault::kClockStep || event.fault == Fault::kRelayClockStep ||
       event.fault == Fault::kSlowDisk || event.fault == Fault::kLag || event.fault == Fault::kSlowLeg)
     key("ms", event.ms);
+  if (event.fault == Fault::kFlood) key("load", event.load);
   if (event.rolls_back_a_car()) key("ms", event.ms);
   if (event.fault == Fault::kKill || event.rolls_back_a_car())
     key.text("disk", kDiskFateNames[raw(event.disk)]);

@@ -223,6 +223,8 @@ class Simulation {
 }  // namespace
 
 Result<Outcome> simulate(const Scenario& scenario, const Options& options) {
+  if (std::ranges::count(scenario.events, Fault::kFlood, &Event::fault) > 0)
+    return fail("`flood` works only under `sidelink run`, since computing takes no time here");
   const wire::KeyMemo memo;
   Result<Product> product = Product::configure(scenario, [](SiteId site) { return address_of(site); });
   if (!product) return fail(product.error());

@@ -140,7 +140,8 @@ void record_site_fault(const Scenario& scenario, const Event& event, record::Rec
   constexpr std::array kTroubles = {
       SiteTrouble::kBlackout, SiteTrouble::kCellOutage, SiteTrouble::kKilled,
       SiteTrouble::kPaused,   SiteTrouble::kCut,        SiteTrouble::kSlowDisk,
-      SiteTrouble::kFullDisk, SiteTrouble::kLagging,    SiteTrouble::kRepairsDropped};
+      SiteTrouble::kFullDisk, SiteTrouble::kLagging,    SiteTrouble::kRepairsDropped,
+      SiteTrouble::kFlooded};
   for (const SiteId site : event.sites) {
     record::SiteFault fault{recorded(event.at), site, kTroubles.at(raw(event.fault)), recorded(event.until)};
     fault.loss_percent = static_cast<uint8_t>(std::lround(100 * event.level));

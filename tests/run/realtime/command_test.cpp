@@ -99,6 +99,19 @@ TEST_F(RunCommand, CodecsKeepOffTheEmulatorsCores) {
   EXPECT_TRUE(keeps_to("car-1", split.codecs));
 }
 
+TEST_F(RunCommand, AFloodedRelayShedsStreamsAndEveryPromiseHolds) {
+  write_scenario(R"(
+duration_s = 7
+direct = { burst_loss = 0 }
+convoys = [{ count = 6, receivers = 1, sites = [0] }]
+events = [{ at_s = 2, do = "flood", site = 0, for_s = 4, load = 4 }]
+)");
+  expect_exit("sim s.toml --out simulated", 2, "`flood` works only under `sidelink run`");
+  expect_exit("run s.toml --out out --workers 1", 0);
+  EXPECT_GT(figure("out/counters.json", "/relay.kernel_drops"), 0);
+  EXPECT_GT(figure("out/summary.json", "/frames/rescued"), 0);
+}
+
 TEST_F(RunCommand, CarsInTheirOwnProcessesAreRepairedThroughHandoffs) {
   write_scenario(R"(
 duration_s = 6
