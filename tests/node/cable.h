@@ -51,7 +51,7 @@ class Cable {
           "ip route add default via 10.9.0.{1}; ip route add default via fd00::{1};",
           own, other);
     };
-    const char* queues = "numtxqueues 3 numrxqueues 3";
+    const char* queues = "numtxqueues 2 numrxqueues 2";  // so that two of three workers send by one
     return shell(fmt::format("ip link add eth0 {0} type veth peer name eth0 {0} netns /proc/{1}/fd/{2}",
                              queues, getpid(), cars_.get())) &&
            shell(set_up(2, 1)) &&

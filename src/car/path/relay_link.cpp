@@ -163,8 +163,7 @@ bool RelayLink::post(const Route& route, wire::UpMessage message, Instant now) {
   // A long or early report must not take what a search for a relay needs.
   const bool spare =
       route.allowance.available(now) >= context_.prices(route.allowance).for_headers(kCreditKept);
-  // Frames count under the site of the last report, so the rhythm returns to the rounds of the car's own.
-  const bool returns = spare && !is_call && route.place.site == home_ && reported_away_;
+  const bool returns = spare && !is_call && reported_away_ && counts_our_frames(route.place);
   const bool reports = session != nullptr && !is_try && (now - reported_at_ >= gap || returns);
   // An acknowledgement may take two rounds. A car that has missed one pays for a receipt.
   // So does one whose report has had to wait, as it does while the car keeps trying new relays.
@@ -242,7 +241,7 @@ bool RelayLink::send(const Route& route, wire::UpMessage& message, size_t entrie
   if (message.origin) usage_.note_told(*message.origin, stream_on_day, place.site);
   if (reports && in_rhythm) {
     reported_at_ = now;
-    reported_away_ = place.site != home_;
+    reported_away_ = !counts_our_frames(place);
     ++unacknowledged_;
   }
   sessions_.send(place, std::move(*datagram), now);
@@ -254,6 +253,13 @@ void RelayLink::close(const Route& route, bool in_rhythm, Instant now) {
   wire::UpMessage message{{.closing = true}};
   size_t entries_max = wire::kReportEntriesMax;
   while (entries_max > 0 && !send(route, message, entries_max, now, in_rhythm)) entries_max /= 2;
+}
+
+// A relay's metrics have only the frames that are filed under its site, so the reports' rhythm returns to
+// that.
+bool RelayLink::counts_our_frames(const StreamAt& place) const {
+  const std::optional<wire::ReportEntry> frames = usage_.unsaved_video(place.stream);
+  return place.site == (frames ? frames->site : home_);
 }
 
 bool RelayLink::city_has_changed() const {

@@ -93,7 +93,7 @@ class RelayWorker final : public Worker {
   void start(const RunClock& clock) override {
     end_.zero = clock.zero;
     floods_ = start_floods(context_.scenario, end_.site, context_.run_setup.relays.at(raw(end_.site)),
-                           std::max<size_t>(context_.orders.at("workers"), 1), clock);
+                           std::max<size_t>(context_.orders.at("workers").get<size_t>(), 1), clock);
   }
 
   void obey(const std::string& /*command*/, const ControlMessage& message) override {

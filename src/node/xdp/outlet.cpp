@@ -112,6 +112,7 @@ void Outlet::put(const Queued& queued, bool has_room, Instant now) {
 // The kernel may not have moved its end of the ring past a dropped frame, if that was the call's first.
 void Outlet::kick() {
   if (in_ring_.empty()) return;
+  setup_.queue->note_written();
   ring_->ring.produce_until(settled_until_ + in_ring_.size());
   while (!in_ring_.empty()) {
     const bool dropped =

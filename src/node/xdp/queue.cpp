@@ -49,11 +49,20 @@ bool bind(const Descriptor& socket, const sockaddr_xdp& name) {
 
 void Unmap::operator()(uint8_t* first) const { munmap(first, bytes); }
 
+Socket::~Socket() {
+  if (!descriptor) return;
+  try {
+    std::thread([last = std::pair(std::move(descriptor), std::move(ring.mapping))] {}).detach();
+  } catch (const std::system_error&) {
+    return;  // it has been closed here
+  }
+}
+
 Result<std::shared_ptr<Queue>> Queue::open(const Setup& setup) {
   std::shared_ptr<Queue> queue(new Queue(setup));
   if (const Result<> made = queue->make_pool(); !made) return fail(made.error());
   const Instant until = system_now() + setup.patience;
-  while (!bind(queue->owner_, {AF_XDP, XDP_COPY, setup.interface, setup.index})) {
+  while (!bind(queue->owner_.descriptor, {AF_XDP, XDP_COPY, setup.interface, setup.index})) {
     if (errno != EBUSY) return fail("cannot bind to its queue {}: {}", setup.index, last_error());
     if (system_now() >= until) return fail("another program has AF_XDP on its queue {}", setup.index);
     std::this_thread::sleep_for(2ms);
@@ -62,8 +71,8 @@ Result<std::shared_ptr<Queue>> Queue::open(const Setup& setup) {
 }
 
 Result<> Queue::make_pool() {
-  owner_ = open_socket();
-  if (!owner_) return fail("the kernel gives no AF_XDP socket: {}", last_error());
+  owner_.descriptor = open_socket();
+  if (!owner_.descriptor) return fail("the kernel gives no AF_XDP socket: {}", last_error());
   const size_t bytes = (setup_.frames_in + setup_.frames_out) * kFrameBytes;
   pool_ = map(bytes, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (!pool_) return fail("no memory: {}", last_error());
@@ -73,12 +82,13 @@ Result<> Queue::make_pool() {
     uint64_t first, bytes;
     uint32_t frame_bytes, headroom, flags, metadata_bytes;
   } const region{reinterpret_cast<uintptr_t>(pool_.get()), bytes, kFrameBytes};
-  if (!set_option(owner_, SOL_XDP, XDP_UMEM_REG, region))
+  if (!set_option(owner_.descriptor, SOL_XDP, XDP_UMEM_REG, region))
     return fail("cannot lock {} MB of memory for each queue, which takes CAP_IPC_LOCK or a higher limit: {}",
                 (bytes >> 20) + 1, last_error());
-  if (!make_ring(owner_, XDP_UMEM_FILL_RING, std::bit_ceil(setup_.frames_in), fill_) ||
-      !make_ring(owner_, XDP_UMEM_COMPLETION_RING, std::bit_ceil(setup_.frames_out + 1), completions_) ||
-      !set_option(owner_, SOL_XDP, XDP_TX_RING, 1))
+  if (!make_ring(owner_.descriptor, XDP_UMEM_FILL_RING, std::bit_ceil(setup_.frames_in), fill_) ||
+      !make_ring(owner_.descriptor, XDP_UMEM_COMPLETION_RING, std::bit_ceil(setup_.frames_out + 1),
+                 completions_) ||
+      !set_option(owner_.descriptor, SOL_XDP, XDP_TX_RING, 1))
     return fail("the kernel refuses AF_XDP's rings: {}", last_error());
   for (uint32_t frame = 0; frame < setup_.frames_in; ++frame) fill_[frame] = frame * kFrameBytes;
   fill_.produce_until(setup_.frames_in);
@@ -94,8 +104,8 @@ Result<Socket> Queue::open_to_send(uint32_t places) const { return open_beside(X
 Result<Socket> Queue::open_beside(int ring, uint32_t places) const {
   Socket socket{open_socket()};
   if (!socket.descriptor || !make_ring(socket.descriptor, ring, places, socket.ring) ||
-      !bind(socket.descriptor,
-            {AF_XDP, XDP_SHARED_UMEM, setup_.interface, setup_.index, static_cast<uint32_t>(owner_.get())}))
+      !bind(socket.descriptor, {AF_XDP, XDP_SHARED_UMEM, setup_.interface, setup_.index,
+                                static_cast<uint32_t>(owner_.descriptor.get())}))
     return fail("cannot open an AF_XDP socket on its queue {}: {}", setup_.index, last_error());
   set_option(socket.descriptor, SOL_SOCKET, SO_SNDBUFFORCE, kSendBufferBytes);
   return socket;
@@ -112,6 +122,7 @@ void Queue::give_back_arrivals(std::span<const uint64_t> frames) {
 void Queue::borrow(size_t count, std::vector<uint64_t>& frames) {
   const std::scoped_lock lock(completing_);
   const uint32_t end = completions_.produced();
+  std::ignore = writes_.load(std::memory_order_acquire);
   for (uint32_t place = completions_.consumed(); place != end; ++place)
     spare_.push_back(completions_[place] / kFrameBytes * kFrameBytes);
   completions_.consume_until(end);

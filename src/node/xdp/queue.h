@@ -40,7 +40,14 @@ struct Ring {
   void consume_until(uint32_t end) const { std::atomic_ref(*consumer).store(end, std::memory_order_release); }
 };
 
+// To close one, the kernel waits for every core. So each is closed by a thread of its own, and all wait
+// together.
 struct Socket {
+  explicit Socket(Descriptor opened = Descriptor()) : descriptor(std::move(opened)) {}
+  Socket(Socket&&) = default;
+  Socket& operator=(Socket&&) = default;
+  ~Socket();
+
   Descriptor descriptor;
   Ring<xdp_desc> ring;  // of arrivals, or of what is to be sent
 };
@@ -66,6 +73,8 @@ class Queue {
   void give_back_arrivals(std::span<const uint64_t> frames);
   // Appends up to so many frames to send from. Those that the kernel takes come back by themselves.
   void borrow(size_t count, std::vector<uint64_t>& frames);
+  // Before the kernel is given frames. Their next borrower's writes are then ordered after the caller's.
+  void note_written() { writes_.fetch_add(1, std::memory_order_release); }
 
  private:
   explicit Queue(const Setup& setup) : setup_(setup) {}
@@ -74,12 +83,13 @@ class Queue {
 
   const Setup setup_;
   Mapping pool_;
-  Descriptor owner_;  // the socket that the pool belongs to, which carries nothing
+  Socket owner_;  // which the pool belongs to. It carries nothing, and outlives the mappings of its rings
   std::mutex filling_;
   Ring<uint64_t> fill_;
   std::mutex completing_;
   Ring<uint64_t> completions_;
   std::vector<uint64_t> spare_;
+  std::atomic<uint32_t> writes_ = 0;
 };
 
 }  // namespace sidelink::node::xdp
