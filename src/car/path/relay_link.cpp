@@ -37,6 +37,13 @@ size_t caused_bytes(const wire::UpMessage& message, const Prices& prices) {
   return bytes;
 }
 
+// A relay's metrics have only the frames that are filed under its site, so the reports' rhythm returns to
+// that.
+bool counts_our_frames(const StreamAt& place, const UsageLog& usage, SiteId home) {
+  const std::optional<wire::ReportEntry> frames = usage.unsaved_video(place.stream);
+  return place.site == (frames ? frames->site : home);
+}
+
 }  // namespace
 
 int64_t RelayLink::unused_by_reply(size_t probes) {
@@ -163,7 +170,7 @@ bool RelayLink::post(const Route& route, wire::UpMessage message, Instant now) {
   // A long or early report must not take what a search for a relay needs.
   const bool spare =
       route.allowance.available(now) >= context_.prices(route.allowance).for_headers(kCreditKept);
-  const bool returns = spare && !is_call && reported_away_ && counts_our_frames(route.place);
+  const bool returns = spare && !is_call && reported_away_ && counts_our_frames(route.place, usage_, home_);
   const bool reports = session != nullptr && !is_try && (now - reported_at_ >= gap || returns);
   // An acknowledgement may take two rounds. A car that has missed one pays for a receipt.
   // So does one whose report has had to wait, as it does while the car keeps trying new relays.
@@ -241,7 +248,7 @@ bool RelayLink::send(const Route& route, wire::UpMessage& message, size_t entrie
   if (message.origin) usage_.note_told(*message.origin, stream_on_day, place.site);
   if (reports && in_rhythm) {
     reported_at_ = now;
-    reported_away_ = !counts_our_frames(place);
+    reported_away_ = !counts_our_frames(place, usage_, home_);
     ++unacknowledged_;
   }
   sessions_.send(place, std::move(*datagram), now);
@@ -253,13 +260,6 @@ void RelayLink::close(const Route& route, bool in_rhythm, Instant now) {
   wire::UpMessage message{{.closing = true}};
   size_t entries_max = wire::kReportEntriesMax;
   while (entries_max > 0 && !send(route, message, entries_max, now, in_rhythm)) entries_max /= 2;
-}
-
-// A relay's metrics have only the frames that are filed under its site, so the reports' rhythm returns to
-// that.
-bool RelayLink::counts_our_frames(const StreamAt& place) const {
-  const std::optional<wire::ReportEntry> frames = usage_.unsaved_video(place.stream);
-  return place.site == (frames ? frames->site : home_);
 }
 
 bool RelayLink::city_has_changed() const {

@@ -92,7 +92,6 @@ class RelayLink {
   bool post_parting_try(const Route& route, wire::UpMessage& message, Instant now);
   SiteId next_in_sweep(const Route& route, const RelaySession::Question& last, Instant now);
   bool hand_in_deposit(Route route, const wire::UpMessage& message, Instant now);
-  bool counts_our_frames(const StreamAt& place) const;
   bool city_has_changed() const;
   void advance_month();
   bool send(const Route& route, wire::UpMessage& message, size_t entries_max, Instant now,
