@@ -41,7 +41,7 @@ These are the decisions that stand, at least in part. [Replaced decisions, revie
 
 ## Processes
 
-- **Structure:** [around the cores](processes.md); [the event loop](event-loop.md); [a car's threads](car-threads.md); [what limits a relay](relay-capacity.md); [a relay's workers](relay-workers.md); [shedding whole streams](whole-streams.md); [what a datagram costs](relay-datagram-cost.md); [switches that are off](switches.md).
+- **Structure:** [around the cores](processes.md); [the event loop](event-loop.md); [a car's threads](car-threads.md); [what limits a relay](relay-capacity.md); [a relay's workers](relay-workers.md); [shedding whole streams](whole-streams.md); [what a datagram costs](relay-datagram-cost.md); [AF_XDP](af-xdp.md); [frames at one relay](frames-at-one-relay.md); [switches that are off](switches.md).
 - **Hardware:** [radios and modems](radios-and-modems.md); [named links](named-links.md); [a car's computer](car-computer.md).
 
 ## Lab

@@ -62,7 +62,4 @@ One relay had a quota of one core, served one stream of real cars, and answered 
 and its unit tests passed. In three runs it was throttled in 94 to 115 periods, and 64 of 87 to 70 of 82 damaged frames were rescued. With the call in the readers' own handler, one run was throttled in none,
 rescued 83 of 83, and answered 17 bills against 12 to 20.
 
-## For AF_XDP
-
-A `Datapath` gives its lanes as ports, and takes the door's rule. A port that knows at once whether a datagram left gives false from `send_billed()`, and needs no stamps. The door needs a time of arrival for
-the last datagram of a batch, which a ring's depth can stand in for. Nothing of AF_XDP is built, and no real card was tried.
+[AF_XDP](af-xdp.md) is the other datapath.

@@ -67,3 +67,31 @@ The aims of 90% of the peak, and of 75% of the most streams, are not shown: f9fc
 
 - Sending shed datagrams to a socket that nobody reads would count them apart from overflows. All workers share the steering program, so each change would be all of theirs.
 - Telling a shed stream so would cost a tag check and a billed datagram for each of its uplinks. Silence moves real cars within 2 s, in `repairs_test.cpp`.
+
+## A queue whose wait is uneven
+
+With its softirq on its own core, an overloaded worker shed nothing: it delivered 20 to 22% of 130,000 packets a second on sockets, and 31% of 220,000 on AF_XDP. A full queue cannot lengthen, and its wait goes up and down by milliseconds.
+Each fall counted as a queue that shortens, and took a strike back. Now a queue shortens only by falling below all that it has been since its peak. In `door_test.cpp` the old rule left the arc whole after 0.8 s, and the new one halves it.
+A count of overflows would have been plainer evidence, but a socket counts what its filter drops in the same number.
+
+## Why a repair cost more at ten times the cars
+
+A worker's profiles with 22,000 and 200,000 cars differed in these, on a quiet virtual machine. It delivered 60,100 and 48,900 repairs a second.
+
+| | 22,000 cars | 200,000 | what was done |
+| --- | --- | --- | --- |
+| the round of sessions, % of the process | under 1 | 2.8 | It fetches ahead, and small values are in their tables themselves. |
+| the round of accounts | under 0.4 | 1.6 | nothing |
+| the look-ahead | 3.0 | 4.1 | The kernel's rule passed up to 1/64 of the circle more than an arc of 1/16. It now passes 1/32 of the arc more. |
+| softirq, and the ledger's store, in % of a core | 17 and 9 | 36 and 18 | nothing |
+
+While the crowd arrives, about four streams are let in for each that stays. The rest keep their sessions for 20 s, and those are in no cache. The guesses of handshakes at the arc's edge and of changes of the filter were wrong: neither shows.
+The profile explains about a third of the gap. The rest is spread evenly over all functions, so the likely cause is that the other threads share the worker's processor core or cache. That was not proved.
+
+A warm-up of 32 s should have shown the state after those sessions had gone. But generated cars do not attach again to a lone relay that has forgotten them, so 39,562 never handed in their counts, and the run says nothing. The option is in e28163df.
+
+## A flood among real cars
+
+A few real cars cannot overload a relay, and generated ones would be in its bill. So the event `flood` sends uploads with no good tag, of 10,000 streams, and each that the relay reads costs it 0.1 ms.
+The door, the kernel's filter, the cars and the ledger are the product's. Making the real cars' own datagrams dear would have needed 4 ms for each, which is longer than the door's patience.
+The checker times each stream from the first upload that the flooded relay leaves unserved, as for a relay that drops repairs.
