@@ -7,6 +7,8 @@ only the kernel can receive or send. It is off by default, because it needs priv
 
 The kernel is 60% of a worker on sockets, so [even a relay that did nothing itself](relay-datagram-cost.md) could not be twice as fast. A study had one worker on one queue, IPv4 with no checksum, and a gateway that never changed.
 
+A worker now carries 1.8 times the repairs that it does on sockets. [The figures](whole-streams.md#the-figures-with-both-datapaths) miss the aim of twice coturn on one core.
+
 ## The choices
 
 | question | chosen | what lost, and why |
@@ -37,5 +39,5 @@ So the relay's own `hold_seconds` leaves out up to 0.3 ms on this datapath. The 
 ## Wrong guesses
 
 - **`std::ranges::copy` is a `memcpy`.** With GCC 12 and a span, it was a loop over bytes, and at 6.9% of the process the largest item of the first profile. The checksum took 2.4%, and now uses vectors.
-- **Sockets are cheap to close.** The kernel waits for every core at each one. With 14 workers and 16 queues a stop took 24 s on a busy machine, and with 3 and 4 it took 1.7 s. Each is now closed by a thread of its own.
+- **Sockets are cheap to close.** The kernel waits for every core at each one. With 14 workers and 16 queues a stop took 24 s on a busy machine, and with 3 and 4 it took 1.7 s. Each is now closed by a thread of its own, and the first stop takes 0.14 s.
   After a crash they are still closed one by one. One ring for each queue, with the workers fed from it, would end that, and is the design to try if a real card shows it.

@@ -95,3 +95,40 @@ A warm-up of 32 s should have shown the state after those sessions had gone. But
 A few real cars cannot overload a relay, and generated ones would be in its bill. So the event `flood` sends uploads with no good tag, of 10,000 streams, and each that the relay reads costs it 0.1 ms.
 The door, the kernel's filter, the cars and the ledger are the product's. Making the real cars' own datagrams dear would have needed 4 ms for each, which is longer than the door's patience.
 The checker times each stream from the first upload that the flooded relay leaves unserved, as for a relay that drops repairs.
+
+In three runs of `scenarios/flooded-relay.toml` on a quiet machine, with `--workers 1`, every promise held, the ledger was exact, and the slowest failover took 0.68 to 1.00 s.
+
+| frames missed, % | at the flooded site | at a quiet one |
+| --- | --- | --- |
+| with the door | 2.43, 2.29, 2.53 | 1.84, 1.91, 1.79 |
+| `--set overload_control=off` | 2.46, 2.09, 2.26 | 1.77, 1.91, 1.61 |
+
+So the door gained nothing here, against our guess. Real cars leave a relay that serves them badly as they leave a silent one, and their other relay had room. It should matter where both are full, which was not run.
+
+## The figures with both datapaths
+
+These are from `bench/relay/capacity.py --seconds 3` on a virtual machine of 32 cores, with two or three loads side by side on cores of their own. In the second and third runs of the first table it waited 11 to 14 CPU-seconds for its host. No repair or bill was wrong.
+
+| one worker on three cores | cars | repairs, thousands a second | streams served well | hold p99, ms |
+| --- | --- | --- | --- | --- |
+| sockets | 16,000 | 64.5, 62.4, 64.3 | 3,591, 3,520, 3,656 | 2.8, 3.1, 2.8 |
+| | 200,000 | 56.3, 48.1, 55.8 | 3,282, 2,468, 3,300 | 2.6, 2.9, 3.3 |
+| AF_XDP | 28,000 | 114.4, 114.0, 115.2 | 7,000, 6,784, 7,000 | 1.5, 2.0, 1.7 |
+| | 200,000 | 109.6, 94.9, 112.1 | 6,077, 5,539, 6,351 | 4.2, 3.7, 3.2 |
+
+On sockets that is 77 to 87% of the peak at twelve times the cars, where the aim is 90%. The 28,000 cars did not quite fill the worker on AF_XDP, and with 200,000 the load lagged by up to 0.5 s.
+
+**One core for the relay and its softirq is still bad.** These are timely single packets for each CPU-second, in thousands, at the best of three rates.
+
+| | three runs | an earlier run, on another host |
+| --- | --- | --- |
+| coturn | 74, 82, 81 | 75 |
+| sockets, with no worker | 48, 42, 27 | 43 |
+| AF_XDP | 83, 102, 78 | 122 |
+
+In the three runs even the least rate filled our core. Our queue then stood at 20 ms for part of the time, and half of the packets were late or shed, while coturn mostly still delivered over 90%.
+So those are figures of overload, and the door does not yet keep the queue short on a shared core. The cause is not traced. The earlier run had lower rates: AF_XDP took 0.80 of a core for 75,000 packets a second, where coturn took 0.98.
+On veth the softirq is 40% of the time with AF_XDP, since it copies each packet once more than a card's driver would.
+
+The last of 100,000 cars had a repair 2.9, 2.8 and over 6 s after a restart on four cores with AF_XDP. In that third run 1% had none. With sockets, 0.01 to 1.4% had none after 6 s in all three runs.
+No function has over 2.1% of that time. Once the cars are back, their rounds and the ledger take three of the four cores, so the last handshakes get what is left.

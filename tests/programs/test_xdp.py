@@ -1,4 +1,4 @@
-"""Relays on AF_XDP. With SIDELINK_DATAPATH=xdp, every test in namespaces has such relays."""
+"""Relays on AF_XDP. With SIDELINK_DATAPATH=xdp, the other tests in namespaces have such relays."""
 
 import signal
 import subprocess

@@ -72,6 +72,7 @@ TEST_F(ScenarioFile, ReadsEveryEventInOrderOfTimeAndWritesItBack) {
     {at_s = 7, do = "full_disk", site = 0, for_s = 1},
     {at_s = 7.1, do = "lag", site = 0, for_s = 1, ms = 80},
     {at_s = 7.2, do = "drop_repairs", site = 0},
+    {at_s = 7.25, do = "flood", site = 0, for_s = 1, load = 4},
     {at_s = 7.3, do = "replace", site = 0, for_s = 1},
     {at_s = 7.4, do = "twin", site = 1, for_s = 1},
     {at_s = 7.45, do = "retire", site = 1, for_s = 1},

@@ -37,13 +37,6 @@ size_t caused_bytes(const wire::UpMessage& message, const Prices& prices) {
   return bytes;
 }
 
-// A relay's metrics have only the frames that are filed under its site, so the reports' rhythm returns to
-// that.
-bool counts_our_frames(const StreamAt& place, const UsageLog& usage, SiteId home) {
-  const std::optional<wire::ReportEntry> frames = usage.unsaved_video(place.stream);
-  return place.site == (frames ? frames->site : home);
-}
-
 }  // namespace
 
 int64_t RelayLink::unused_by_reply(size_t probes) {
@@ -170,7 +163,8 @@ bool RelayLink::post(const Route& route, wire::UpMessage message, Instant now) {
   // A long or early report must not take what a search for a relay needs.
   const bool spare =
       route.allowance.available(now) >= context_.prices(route.allowance).for_headers(kCreditKept);
-  const bool returns = spare && !is_call && reported_away_ && counts_our_frames(route.place, usage_, home_);
+  // Frames count under the site of the last report, so the rhythm returns to the rounds of the car's own.
+  const bool returns = spare && !is_call && route.place.site == home_ && reported_away_;
   const bool reports = session != nullptr && !is_try && (now - reported_at_ >= gap || returns);
   // An acknowledgement may take two rounds. A car that has missed one pays for a receipt.
   // So does one whose report has had to wait, as it does while the car keeps trying new relays.
@@ -248,7 +242,7 @@ bool RelayLink::send(const Route& route, wire::UpMessage& message, size_t entrie
   if (message.origin) usage_.note_told(*message.origin, stream_on_day, place.site);
   if (reports && in_rhythm) {
     reported_at_ = now;
-    reported_away_ = !counts_our_frames(place, usage_, home_);
+    reported_away_ = place.site != home_;
     ++unacknowledged_;
   }
   sessions_.send(place, std::move(*datagram), now);

@@ -12,8 +12,8 @@ struct RelayConfig {
   std::optional<Address> query_listen;  // likewise
   std::string interface;
   size_t workers = 0;  // with none, one thread does everything
-  // AF_XDP doubles what a core carries. It is off because it needs privileges, and passes the machine's
-  // firewall and queues by. Turn it on where a relay's cores limit it. See journal/af-xdp.md.
+  // AF_XDP lets a worker carry 1.8 times as much. It is off because it needs privileges, and passes the
+  // machine's firewall and queues by. Turn it on where a relay's cores limit it. See journal/af-xdp.md.
   bool xdp = false;
   relay::Config core;  // its limits
 };
