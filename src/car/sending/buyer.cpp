@@ -68,7 +68,9 @@ Asks Buyer::choose(const SentFrame& frame, const Asks& asks, Instant now) {
     const double gain = std::max(profit, std::ranges::all_of(deal.asks, &Ask::overdue) ? deal.value : 0);
     if (gain <= gain_best) continue;
     const double hunger = (*std::ranges::max_element(deal.asks, {}, &Ask::hunger))->hunger;
-    const int64_t room = hunger > 0 ? budget_.available_for_rescue(hunger, now) : available;
+    const double ahead = (*std::ranges::min_element(deal.asks, {}, &Ask::packets_ahead))->packets_ahead;
+    const int64_t room = (hunger > 0 ? budget_.available_for_rescue(hunger, now) : available) -
+                         std::llround(2 * ahead * leg_bytes());
     if (const std::optional<Counter> against = objection(frame, deal, room)) {
       reason = *against;
     } else {
