@@ -24,12 +24,22 @@ class Troubles(NamespaceTest):
         self.shell(self.hub, "ip link set air2 up")
         self.receiver.await_more("frames_shown_total", 10)
         self.shell(self.sender.prefix, "ip -6 address flush dev radio0; ip -6 address flush dev modem0")
-        self.expect(self.sender, "radio_trouble", "radio0 cannot send: it has no address")
+        self.receiver.await_more("frames_shown_total", 30)  # it makes up the source of a multicast
+        self.assertFalse(self.sender.api("GET", "status")["radio_trouble"])
         # Under 1280 bytes the interface loses all that it knew of IPv6, and keeps its index.
         for car in self.sender, self.receiver:
             self.shell(car.prefix, "ip link set radio0 mtu 1000; ip link set radio0 mtu 1500")
         self.receiver.await_more("frames_shown_total", 10)
         until("it is well", lambda: not self.sender.api("GET", "status")["radio_trouble"])
+
+    def test_a_radio_with_peers_that_has_lost_its_address(self) -> None:
+        self.sender.stop()
+        config = self.sender.config
+        config.write_text(config.read_text().replace("[direct]\n", '[direct]\npeers = ["[fe80::2]:7401"]\n'))
+        self.sender.start()
+        self.shell(self.sender.prefix, "ip -6 address flush dev radio0; ip -6 address flush dev modem0")
+        self.shell(self.sender.prefix, "ip -6 route replace fe80::/64 dev radio0")
+        self.expect(self.sender, "radio_trouble", "radio0 cannot send: it has no address")
 
     def test_a_blocked_sim(self) -> None:
         self.shell(self.hub, "nft add rule inet carrier tally iifname cell1 drop")
