@@ -196,6 +196,65 @@ TEST(View, DimsTheRoadThatWouldFlashAndWithholdsNoFrame) {
   EXPECT_THAT(decoder.told, ElementsAre(false, false, true, true));
 }
 
+// It takes what an RTP output would send.
+struct StockPlayer : Screen {
+  StockPlayer() : Screen({.takes = Takes::kBitstream, .regular_keys = true, .dims = false}) {}
+  std::optional<ViewTrouble> show(const ReceivedFrame& frame, const media::Picture*,
+                                  const Receipt&) override {
+    got.push_back(frame.bytes);
+    const auto picture = frame.codec == Codec::kH264 ? h264.decode(frame.bytes) : vp8.decode(frame.bytes);
+    levels.push_back(picture ? (*picture)->row(0, 100)[100] : 0);
+    return kShown;
+  }
+
+  std::vector<Bytes> got;
+  std::vector<int> levels;
+  media::H264RoundTrip h264;
+  media::Vp8Decoder vp8;
+};
+
+TEST(View, VideoThatIsPassedThroughIsDimmedForAPlayerTooAndOnlyThenEncodedAgain) {
+  media::Picture bright({320, 192});
+  media::fill(bright, {0, 0, 320, 192}, {200});
+  for (const Codec codec : {Codec::kVp8, Codec::kH264}) {
+    media::H264RoundTrip h264;
+    media::PlainVp8Encoder vp8;
+    StockPlayer player;
+    ViewCounters counters;
+    std::vector<Bytes> sent;
+    {
+      View view(player, counters, [] {});
+      for (FrameNumber number = 0; number < 8; ++number) {
+        const bool key = number % 2 == 0;
+        ReceivedFrame next = frame(number, key ? std::nullopt : std::optional(number - 1), 1h, codec);
+        next.bytes = codec == Codec::kH264 ? h264.encode(bright, key).value().bytes
+                                           : vp8.encode(bright, key).value().bytes;
+        sent.push_back(next.bytes);
+        view.offer(next);
+        if (!key) view.end_watch();
+      }
+    }
+    ASSERT_EQ(player.levels.size(), 8);
+    for (size_t i = 0; i < 8; ++i) {
+      EXPECT_NEAR(player.levels[i], i < 4 ? 200 : 108, 3) << i;
+      EXPECT_EQ(player.got[i] == sent[i], i < 4) << i;
+    }
+  }
+}
+
+TEST(View, ACornersVideoThatCannotBeLabelledIsNeverShown) {
+  StockPlayer player;
+  ViewCounters counters;
+  {
+    View view(player, counters, [] {});
+    view.annotate({.caption = "CAR 1: AT THE CORNER", .corner = media::CornerPlan{}});
+    ReceivedFrame key = frame(1, {}, 1h, Codec::kH264);
+    key.bytes = media::lost_view_frame(Codec::kH264, false);
+    view.offer(key);
+  }
+  EXPECT_THAT(player.got, testing::IsEmpty());
+}
+
 // Six frames of the road, of which the fourth is late and the last two are reduced. Says how often the sender
 // was asked for a key frame.
 int show_tiles(Screen& screen, bool with_pieces) {
