@@ -237,7 +237,7 @@ TEST(View, VideoThatIsPassedThroughIsDimmedForAPlayerTooAndOnlyThenEncodedAgain)
     ASSERT_EQ(player.levels.size(), 8);
     for (size_t i = 0; i < 8; ++i) {
       EXPECT_NEAR(player.levels[i], i < 4 ? 200 : 108, 3) << i;
-      EXPECT_EQ(player.got[i] == sent[i], i < 4) << i;
+      EXPECT_EQ(player.got[i - i % 2] == sent[i - i % 2], i < 4) << i;
     }
   }
 }

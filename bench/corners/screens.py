@@ -1,0 +1,168 @@
+#!/usr/bin/env python3
+"""Measures on a screen's pixels, between real cars over loopback: the gap at a change of camera, and how often
+H.264 that is passed through flashes while its radio comes and goes. Build with `make` first.
+"""
+
+import argparse
+import itertools
+import json
+import os
+import socket
+import statistics
+import subprocess
+import threading
+import time
+import urllib.request
+from collections.abc import Callable
+from contextlib import ExitStack
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+WIDTH, HEIGHT = 1280, 720
+SMALL = (160, 90)  # Screens are read at this size.
+AREA = SMALL[0] * SMALL[1]
+PORT = 29800
+Seen = list[tuple[float, bytes]]
+
+
+class Street:
+    def __init__(self, build: Path, stack: ExitStack) -> None:
+        self._stack = stack
+        self._environment = os.environ | {"GST_PLUGIN_PATH": str(build / "gstreamer"),
+                                          "PATH": f"{build}:{os.environ['PATH']}"}
+        self.folder = Path(stack.enter_context(TemporaryDirectory()))
+        self.start("sidelink init . --sites 3 --cars 3").wait()
+
+    def start(self, command: str) -> "subprocess.Popen[bytes]":
+        process = self._stack.enter_context(subprocess.Popen(
+            command.split(), cwd=self.folder, env=self._environment, stdout=subprocess.PIPE,
+            stderr=subprocess.DEVNULL))
+        self._stack.callback(process.kill)
+        return process
+
+    def configure(self, car: int, peers: list[int], tables: str) -> str:
+        addresses = json.dumps([f"127.0.0.1:{PORT + peer}" for peer in peers])
+        (self.folder / f"car-{car}.toml").write_text(
+            f'city = "city.toml"\nidentity = "car-{car}.key"\ndata = "data/{car}"\n'
+            f'http = "127.0.0.1:{PORT + car}"\n[cellular]\nrepair = false\n'
+            f'[direct]\nlisten = "127.0.0.1:{PORT + car}"\npeers = {addresses}\n{tables}')
+        return f"car-{car}.toml"
+
+    def watch(self, source: str) -> Seen:
+        """Each picture that a pipeline gives, with its time."""
+        caps = f"video/x-raw,format=I420,width={SMALL[0]},height={SMALL[1]}"
+        screen = self.start(f"gst-launch-1.0 -q {source} ! videoscale ! {caps} ! fdsink sync=false").stdout
+        seen: Seen = []
+
+        def read() -> None:
+            while screen and not screen.closed and len(picture := screen.read(AREA * 3 // 2)) > AREA:
+                seen.append((time.monotonic(), picture))
+
+        threading.Thread(target=read, daemon=True).start()
+        return seen
+
+
+def put(car: int, path: str, **body: object) -> None:
+    request = urllib.request.Request(f"http://127.0.0.1:{PORT + car}/v1/{path}", json.dumps(body).encode(),
+                                     method="PUT")
+    urllib.request.urlopen(request).close()
+
+
+def whose(picture: bytes) -> str:
+    """One camera sees green and the other red. A notice is neither."""
+    blue, red = (picture[plane + AREA // 8] for plane in (AREA, AREA * 5 // 4))
+    name = "green" if blue < 100 and red < 100 else "red" if red > 180 else "notice"
+    return name if name == "notice" or picture[AREA] > 160 and picture[AREA * 5 // 4] > 136 else "unlabelled"
+
+
+def measure_changes(street: Street, count: int, output: str) -> None:
+    for car, heading, colour in (1, 90, "00ff00"), (2, 270, "ff0000"):
+        config = street.configure(car, [3], "[video]\nfloor_percent = 0\n[roadside]\nlatitude = 48.0\n"
+                                  f"longitude = 11.0\nheading = {heading}\n")
+        street.start(f"gst-launch-1.0 videotestsrc is-live=true pattern=snow foreground-color=0xff{colour}"
+                     f" background-color=0xff{colour.replace('ff', 'b0')} ! video/x-raw,width=320,height=180"
+                     f" ! sidelinksink config={config}")
+    keys = 'raw = "view.y4m"' if output == "raw" else f'rtp = "127.0.0.1:{PORT + 10}"\ncodec = "vp8"'
+    config = street.configure(3, [1, 2], f'[[outputs]]\nname = "dash"\nwatch = "corner"\n{keys}')
+    street.start(f"sidelink car {config}")
+    time.sleep(3)
+    seen = street.watch("sidelinksrc raw=view.y4m" if output == "raw" else player("VP8", "vp8dec"))
+    for step in range(25 * (count + 1)):
+        put(3, "position", latitude=47.99985, longitude=11.0, heading=0, speed=0 if step else 9, accuracy=0.5,
+            time_ms=time.time() * 1000)
+        if step % 25 == 0:
+            put(3, "intent", turn=("left", "right")[step // 25 % 2])
+        time.sleep(0.1)
+    shown = list(itertools.dropwhile(lambda each: each[1] == "notice", [(at, whose(p)) for at, p in seen]))
+    roads = [each for each in shown if each[1] != "notice"]
+    gaps = sorted(1000 * (b[0] - a[0]) for a, b in itertools.pairwise(roads) if a[1] != b[1])
+    usual = statistics.median(1000 * (b[0] - a[0]) for a, b in itertools.pairwise(roads))
+    print(f"{output}: {len(gaps)} changes, with gaps of {statistics.median(gaps):.0f} ms at the median and"
+          f" {gaps[-1]:.0f} at most, where pictures come every {usual:.0f}. Of {len(shown)} pictures,"
+          f" {len(shown) - len(roads)} were notices, and {sum(n == 'unlabelled' for _, n in shown)} had no banner")
+
+
+def player(encoding: str, decoder: str) -> str:
+    return (f"udpsrc port={PORT + 10} address=127.0.0.1 buffer-size=4000000 caps=application/x-rtp,media=video,"
+            f"clock-rate=90000,encoding-name={encoding} ! rtp{encoding.lower()}depay ! {decoder}")
+
+
+def carry(stack: ExitStack, port: int, to: int, passes: Callable[[], bool]) -> None:
+    link = stack.enter_context(socket.socket(socket.AF_INET, socket.SOCK_DGRAM))
+    link.bind(("127.0.0.1", PORT + port))
+
+    def forward() -> None:
+        while (datagram := link.recv(2000)) and link.fileno() >= 0:
+            if passes():
+                link.sendto(datagram, ("127.0.0.1", PORT + to))
+
+    threading.Thread(target=forward, daemon=True).start()
+
+
+def luminance_of(picture: bytes) -> float:
+    """Of the sky, which a lost view's words leave alone."""
+    level = (statistics.mean(picture[10 * SMALL[0]:25 * SMALL[0]]) - 16) / 219
+    return float(((level + 0.055) / 1.055) ** 2.4)
+
+
+def measure_flashes(street: Street, stack: ExitStack, clip: Path) -> None:
+    troubled = time.monotonic() + 6
+    carry(stack, 5, 2, lambda: (since := time.monotonic() - troubled) < 0 or since % 0.26 > 0.2)
+    camera = f'[video]\nrtp = "127.0.0.1:{PORT + 11}"\nreencode = false\ncapture_delay_ms = 2\nautostart = true\n'
+    street.start(f"sidelink car {street.configure(1, [5], camera)}")
+    output = f'[[outputs]]\nname = "dash"\nwatch = 1\nrtp = "127.0.0.1:{PORT + 10}"\ncodec = "h264"'
+    street.start(f"sidelink car {street.configure(2, [1], output)}")
+    seen = street.watch(player("H264", "avdec_h264 max-threads=1"))
+    time.sleep(1)
+    street.start(f"ffmpeg -re -stream_loop -1 -i {clip} -an -vf scale={WIDTH}:{HEIGHT},fps=30 -c:v libx264 -preset"
+                 f" ultrafast -tune zerolatency -b:v 4M -g 1 -bsf:v dump_extra -f rtp rtp://127.0.0.1:{PORT + 11}")
+    time.sleep(15)
+    pictures = [(at, luminance_of(picture), picture[AREA * 5 // 4 + 5 * SMALL[0]] > 144)
+                for at, picture in seen if at > troubled]
+
+    def most_in_a_second(moments: list[float]) -> int:
+        return max((sum(at <= other < at + 1 for other in moments) for at in moments), default=0)
+
+    swings = [b[0] for a, b in itertools.pairwise(pictures) if abs(a[1] - b[1]) >= 0.1]
+    returns = [b[0] for a, b in itertools.pairwise(pictures) if a[2] and not b[2]]
+    print(f"The road came back {len(returns)} times, and {most_in_a_second(returns)} in its worst second."
+          f" The sky flashed {most_in_a_second(swings) / 2:g} times in its worst second.")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--build", type=Path, default=Path(__file__).resolve().parents[2] / "build/release")
+    parser.add_argument("--changes", type=int, default=20)
+    parser.add_argument("--clip", type=Path, help="a clip by day, with which flashes are measured instead")
+    options = parser.parse_args()
+    for output in ("rtp",) if options.clip else ("raw", "rtp"):
+        with ExitStack() as stack:
+            street = Street(options.build.resolve(), stack)
+            if options.clip:
+                measure_flashes(street, stack, options.clip.resolve())
+            else:
+                measure_changes(street, options.changes, output)
+
+
+if __name__ == "__main__":
+    main()
