@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""Measures on a screen's pixels, between real cars over loopback: the gap at a change of camera, and how often
-H.264 that is passed through flashes while its radio comes and goes. Build with `make` first.
+"""Measures on a screen's pixels, between real cars over loopback: the gap at a change of camera, and how
+often H.264 that is passed through flashes while its radio comes and goes. Build with `make` first.
 """
 
 import argparse
@@ -10,17 +10,22 @@ import os
 import socket
 import statistics
 import subprocess
+import sys
 import threading
 import time
 import urllib.request
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-WIDTH, HEIGHT = 1280, 720
+ROOT = Path(__file__).resolve().parents[2]
+sys.path.insert(0, str(ROOT / "tests/programs"))
+import scripted_camera  # noqa: E402
+
 SMALL = (160, 90)  # Screens are read at this size.
 AREA = SMALL[0] * SMALL[1]
+SKY = (80, 12)
 PORT = 29800
 Seen = list[tuple[float, bytes]]
 
@@ -97,14 +102,16 @@ def measure_changes(street: Street, count: int, output: str) -> None:
     roads = [each for each in shown if each[1] != "notice"]
     gaps = sorted(1000 * (b[0] - a[0]) for a, b in itertools.pairwise(roads) if a[1] != b[1])
     usual = statistics.median(1000 * (b[0] - a[0]) for a, b in itertools.pairwise(roads))
+    bare = sum(name == "unlabelled" for _, name in shown)
     print(f"{output}: {len(gaps)} changes, with gaps of {statistics.median(gaps):.0f} ms at the median and"
           f" {gaps[-1]:.0f} at most, where pictures come every {usual:.0f}. Of {len(shown)} pictures,"
-          f" {len(shown) - len(roads)} were notices, and {sum(n == 'unlabelled' for _, n in shown)} had no banner")
+          f" {len(shown) - len(roads)} were notices, and {bare} had no banner")
 
 
 def player(encoding: str, decoder: str) -> str:
-    return (f"udpsrc port={PORT + 10} address=127.0.0.1 buffer-size=4000000 caps=application/x-rtp,media=video,"
-            f"clock-rate=90000,encoding-name={encoding} ! rtp{encoding.lower()}depay ! {decoder}")
+    caps = f"application/x-rtp,media=video,clock-rate=90000,encoding-name={encoding}"
+    return (f"udpsrc port={PORT + 10} address=127.0.0.1 buffer-size=4000000 caps={caps}"
+            f" ! rtp{encoding.lower()}depay ! {decoder}")
 
 
 def carry(stack: ExitStack, port: int, to: int, passes: Callable[[], bool]) -> None:
@@ -113,31 +120,44 @@ def carry(stack: ExitStack, port: int, to: int, passes: Callable[[], bool]) -> N
 
     def forward() -> None:
         while (datagram := link.recv(2000)) and link.fileno() >= 0:
-            if passes():
+            if len(datagram) < 600 or passes():  # Only video is lost.
                 link.sendto(datagram, ("127.0.0.1", PORT + to))
 
     threading.Thread(target=forward, daemon=True).start()
 
 
 def luminance_of(picture: bytes) -> float:
-    """Of the sky, which a lost view's words leave alone."""
-    level = (statistics.mean(picture[10 * SMALL[0]:25 * SMALL[0]]) - 16) / 219
+    """Of the sky, above a lost view's words."""
+    level = (picture[SKY[1] * SMALL[0] + SKY[0]] - 16) / 219
     return float(((level + 0.055) / 1.055) ** 2.4)
 
 
+def film_of(clip: Path) -> scripted_camera.Film:
+    """Every sixth frame is a key frame. A film that came round again would be taken for a frozen camera's."""
+    scripted_camera.CYCLE = 480
+    stream = subprocess.check_output(["ffmpeg", "-v", "error", "-i", str(clip), *(
+        f"-vf scale=1280:720 -frames:v {scripted_camera.CYCLE} -c:v libx264 -preset superfast -threads 1"
+        " -tune zerolatency -b:v 4M -g 6 -x264-params aud=1:scenecut=0 -f h264 -").split()])
+    return [[part for unit in frame.split(b"\0\0\1")[1:]
+             for part in scripted_camera.fragments(unit.rstrip(b"\0"), False)]
+            for frame in stream.split(b"\0\0\1\x09")[1:]]
+
+
 def measure_flashes(street: Street, stack: ExitStack, clip: Path) -> None:
+    film = film_of(clip)
     troubled = time.monotonic() + 6
-    carry(stack, 5, 2, lambda: (since := time.monotonic() - troubled) < 0 or since % 0.26 > 0.2)
-    camera = f'[video]\nrtp = "127.0.0.1:{PORT + 11}"\nreencode = false\ncapture_delay_ms = 2\nautostart = true\n'
+    carry(stack, 5, 2, lambda: (now := time.monotonic()) < troubled or now * 30 % 6 < 1)  # only key frames
+    camera = (f'[video]\nrtp = "127.0.0.1:{PORT + 11}"\nreencode = false\n'
+              "capture_delay_ms = 2\nautostart = true\n")
     street.start(f"sidelink car {street.configure(1, [5], camera)}")
     output = f'[[outputs]]\nname = "dash"\nwatch = 1\nrtp = "127.0.0.1:{PORT + 10}"\ncodec = "h264"'
     street.start(f"sidelink car {street.configure(2, [1], output)}")
     seen = street.watch(player("H264", "avdec_h264 max-threads=1"))
     time.sleep(1)
-    street.start(f"ffmpeg -re -stream_loop -1 -i {clip} -an -vf scale={WIDTH}:{HEIGHT},fps=30 -c:v libx264 -preset"
-                 f" ultrafast -tune zerolatency -b:v 4M -g 1 -bsf:v dump_extra -f rtp rtp://127.0.0.1:{PORT + 11}")
+    lens = stack.enter_context(closing(scripted_camera.Camera(film)))
+    lens.send_to(PORT + 11)
     time.sleep(15)
-    pictures = [(at, luminance_of(picture), picture[AREA * 5 // 4 + 5 * SMALL[0]] > 144)
+    pictures = [(at, luminance_of(picture), picture[AREA * 5 // 4 + 3 * SMALL[0] + 40] > 144)
                 for at, picture in seen if at > troubled]
 
     def most_in_a_second(moments: list[float]) -> int:
@@ -151,15 +171,15 @@ def measure_flashes(street: Street, stack: ExitStack, clip: Path) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--build", type=Path, default=Path(__file__).resolve().parents[2] / "build/release")
+    parser.add_argument("--build", type=Path, default=ROOT / "build/release")
     parser.add_argument("--changes", type=int, default=20)
-    parser.add_argument("--clip", type=Path, help="a clip by day, with which flashes are measured instead")
+    parser.add_argument("--flashes", type=Path, metavar="CLIP", help="measure those, on 16 s of a day's drive")
     options = parser.parse_args()
-    for output in ("rtp",) if options.clip else ("raw", "rtp"):
+    for output in ("rtp",) if options.flashes else ("raw", "rtp"):
         with ExitStack() as stack:
             street = Street(options.build.resolve(), stack)
-            if options.clip:
-                measure_flashes(street, stack, options.clip.resolve())
+            if options.flashes:
+                measure_flashes(street, stack, options.flashes)
             else:
                 measure_changes(street, options.changes, output)
 
