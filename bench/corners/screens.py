@@ -136,8 +136,8 @@ def film_of(clip: Path) -> scripted_camera.Film:
     """Every sixth frame is a key frame. A film that came round again would be taken for a frozen camera's."""
     scripted_camera.CYCLE = 480
     stream = subprocess.check_output(["ffmpeg", "-v", "error", "-i", str(clip), *(
-        f"-vf scale=1280:720 -frames:v {scripted_camera.CYCLE} -c:v libx264 -preset superfast -threads 1"
-        " -tune zerolatency -b:v 4M -g 6 -x264-params aud=1:scenecut=0 -f h264 -").split()])
+        f"-vf scale=1280:720 -frames:v {scripted_camera.CYCLE} -c:v libx264 -preset ultrafast -threads 1"
+        " -tune zerolatency -b:v 2M -g 6 -x264-params aud=1:scenecut=0 -f h264 -").split()])
     return [[part for unit in frame.split(b"\0\0\1")[1:]
              for part in scripted_camera.fragments(unit.rstrip(b"\0"), False)]
             for frame in stream.split(b"\0\0\1\x09")[1:]]

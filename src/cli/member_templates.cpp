@@ -66,11 +66,13 @@ Result<> write_camera_config(const FleetFolder& folder, uint32_t id, const std::
                              const std::string& roadside_table) {
   return write_file_atomically(
       folder.draft_of(camera_config_path(folder, id)),
-      fmt::format("# Run it with: sidelink car camera-{0}.toml\n# Paths are relative to this file.\n"
-                  "city = \"city.toml\"\nidentity = \"car-{0}.key\"\ndata = \"data/car-{0}\"\n\n{1}\n"
-                  "[direct]\ninterface = {2}\n\n[video]\n# source = \"/dev/video0\"\n"
-                  "# capture_delay_ms = 20  # measure it\n# autostart = true\n",
-                  id, roadside_table, toml_quoted(radio)));
+      fmt::format(
+          "# Run it with: sidelink car camera-{0}.toml\n# Paths are relative to this file.\n"
+          "city = \"city.toml\"\nidentity = \"car-{0}.key\"\ndata = \"data/car-{0}\"\n\n{1}\n"
+          "[direct]\ninterface = {2}\n\n[cellular]\n# interface = \"wwan0\"  # its modem, for repairs\n"
+          "# repair = false  # if it has none\n\n[video]\n# source = \"/dev/video0\"\n"
+          "# capture_delay_ms = 20  # measure it\n# autostart = true\n",
+          id, roadside_table, toml_quoted(radio)));
 }
 
 Result<> write_trial_car_config(FleetFolder& folder, uint32_t id, uint32_t cars) {

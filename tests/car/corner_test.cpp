@@ -54,6 +54,11 @@ TEST(Corners, OneThatReachesTheCrossingJustAsWeDoIsShownOverTwoSecondsBefore) {
   expect_shown(with(drive, {"crossing", lab::Run(westward(0), 10).passing(392, 20)}));
 }
 
+TEST(KnownBugOfCorners, ACarThatReachesTheCrossingJustAsWeDoIsShownThreeSecondsBefore) {
+  const CornerVerdict verdict = with(at_crossing(), {"crossing", lab::Run(westward(0), 10).passing(392, 20)});
+  known_bug([&] { EXPECT_TRUE(verdict.in_time); });
+}
+
 TEST(Corners, ACarThatStoppedPastTheBendBeforeWeHeardItIsShownAllTheWayRound) {
   Drive drive = at_bend();
   drive.range_hidden = 140;

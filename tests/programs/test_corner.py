@@ -135,6 +135,7 @@ class Corners(FleetTest):
             ("intent", {"metres": 30}, "metres needs a turn"),
             ("intent", {"turn": "left", "metres": 30}, "a position and a heading"),
             ("intent", {"route": [point(0, 0)]}, "from 2 to 100 points"),
+            ("intent", {"route": [point(0, 0)] * 2}, "in one place"),
             ("intent", {"route": [point(0, 0), [91, 0]]}, "point 2 of the route: latitude"),
             ("intent", {"route": [[11, 48], [11.001, 48]]}, "latitude, then longitude"),
             ("position", {"latitude": 48, "longitude": 11, "altitude": 9000}, "altitude must be"),

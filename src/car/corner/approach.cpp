@@ -40,6 +40,11 @@ Result<> check(const Intent& intent) {
     if (i > 0 && offset_between(intent.route[i - 1], intent.route[i]).length() > kRouteLegMax)
       return fail("point {} of the route is over {} km from the one before", i + 1, kRouteLegMax / 1000);
   }
+  const auto leads_away = [&](const Position& point) {
+    return offset_between(intent.route[0], point).length() >= 1;
+  };
+  if (!intent.route.empty() && std::ranges::none_of(intent.route, leads_away))
+    return fail("all the points of the route are in one place");
   return {};
 }
 

@@ -9,8 +9,8 @@ namespace {
 // These are as bright as a lost view, so that they do not flash.
 constexpr Colour kViolet{84, 178, 146};
 constexpr Colour kAsphalt{90};
-constexpr Colour kSeen{112, 164, 146};
-constexpr Colour kCamera{190, 160, 146};
+constexpr Colour kSeen{170, 140, 134};
+constexpr Colour kCamera{135, 195, 165};
 
 constexpr double kSpanMin = 50;  // metres across the plan
 constexpr double kRoadWidth = 7;
@@ -93,14 +93,16 @@ void draw_plan(Picture& picture, const CornerPlan& plan, Box box) {
                 colour);
   };
   const auto marker = [&](const Offset& place, double heading, Colour colour) {
-    wedge(place + direction_of(heading) * (span / 14), heading + 180, 22, span / 7, colour);
+    wedge(place + direction_of(heading) * (span / 10), heading + 180, 22, span / 5, colour);
   };
   fill(picture, box, kSlate);
   // Only as much of each road as is known.
   road(corner - Offset{0, 2 * span}, corner + Offset{0, kRoadWidth / 2});
   road((plan.camera - corner).along(looks) < 0 ? plan.camera - looks * span : corner,
        plan.camera + looks * (2 * span));
-  wedge(plan.camera, plan.camera_heading, kHalfView, span / 4, kSeen);
+  // Its view is two thin rays, since a solid cone reads as an arrow that points the other way.
+  for (const double edge : {-kHalfView, kHalfView})
+    wedge(plan.camera, plan.camera_heading + edge, 2, span / 3, kSeen);
   marker(plan.camera, plan.camera_heading, kCamera);
   marker(plan.us, plan.our_heading, {kWhite});
 }
