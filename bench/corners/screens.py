@@ -173,7 +173,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--build", type=Path, default=ROOT / "build/release")
     parser.add_argument("--changes", type=int, default=20)
-    parser.add_argument("--flashes", type=Path, metavar="CLIP", help="measure those, on 16 s of a day's drive")
+    parser.add_argument("--flashes", type=Path, metavar="CLIP",
+                        help="measure those, on 16 s of a day's drive")
     options = parser.parse_args()
     for output in ("rtp",) if options.flashes else ("raw", "rtp"):
         with ExitStack() as stack:
