@@ -28,7 +28,9 @@ Offers carry up to 8 more bytes for that: an altitude with its grade, and where 
 - In a roundabout we turn one way and then the other, and our heading 12 m apart was the same. That passed for a straight, from which a parallel street seemed to cross. The whole of those 12 m now counts, and no unknown corner is taken up in a turn.
 - Looking 5.5 s ahead in place of 4.5 gained 0.9 points, and showed a street behind a tee in 14 of 1,000 drives with dead ends, in place of 9. At 6.5 s it gained 0.2 more.
 
-## What stands in the way of 95%
+## What stood in the way of 95%
+
+[Dead ends and ordinary fixes](dead-ends.md) has what came after this, and replaces the figures for looking ahead and for altitudes above.
 
 It holds for corrected fixes, at 96.1%, and not for ordinary ones, at 89.1%. Of their 768 late views in 10,000 drives, 413 could have been on a bridge: two receivers whose altitudes differ by a lasting metre cannot meet both aims.
 Another 125 are mostly roadside cameras that stand far round a bend and look away, which an enrolled point on the road that they serve would mend. A street that points at ours and ends short of it cannot be told from a crossing at all. Only a map's list of junctions would do that.

@@ -43,8 +43,21 @@ It is stricter than WCAG, and sidelink does nothing about a camera's own picture
 
 - A dimmed picture has half the contrast, on top of what a reduced frame has lost. The other choice at that moment is no picture.
 - The notices are brighter at night than they were.
-- Video that an RTP output passes through cannot be dimmed. Not asking for a key frame would not help, since a receiver asks for one itself after a loss. It is a known issue.
+- Video that is passed through is dimmed by decoding it, as below.
 - A program with its own decoder is told when to dim, by `sidelink_frame_must_dim()`.
+
+## Video that is passed through
+
+It flashed 5.5 times a second on a player's pixels in 0.7.0, when only each sixth frame arrived and that was a key frame. Withholding those frames would break a promise, and not asking for key frames does not help, since a receiver asks by itself.
+A player comes back from a lost view only at a key frame, and a decoder can begin there too. So from a key frame that must be dimmed until one that need not, the car decodes, dims and encodes again, with OpenH264 for H.264. A steady view costs nothing.
+
+| 720p H.264 | the road came back, in 10 s | flashes in the worst second |
+| --- | ---: | ---: |
+| High profile, 4 Mbps, 0.7.0 | 29 times | 5.5 |
+| the same, now | 17 | 2.5 |
+| Baseline, 2 Mbps, now | 48 | 2.5 |
+
+On a busy machine a key frame of 45 kB in CABAC took 20 to 29 ms to decode and 10 to 15 to encode, so in the second row no dimmed frame was in time. Those frames would have been shown undimmed, so the limit on flashes does cost frames there.
 
 ## Labels in other languages
 
