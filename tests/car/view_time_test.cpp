@@ -113,5 +113,15 @@ TEST_F(ViewTime, WithNobodyAheadIsKeptApart) {
   EXPECT_NEAR(seconds(video_of(kNear).nobody_ahead), 25, 0.11);
 }
 
+TEST_F(ViewTime, SaysOnceInWhichMinuteItBegan) {
+  begin();
+  const auto minute = static_cast<uint64_t>((trip->wall - day_of(trip->wall)) / 1min);
+  trip->run(24s);
+  end_view(kNear);
+  EXPECT_THAT(video_of(kNear).view_began - kViewBegan, testing::AnyOf(minute - 1, minute));
+  EXPECT_THAT(trip->car(kNear).held_entries(),
+              testing::Each(testing::Field(&LedgerEntry::video, testing::AnyOf(Video{}, video_of(kNear)))));
+}
+
 }  // namespace
 }  // namespace sidelink::test

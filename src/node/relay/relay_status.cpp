@@ -1,6 +1,8 @@
 // What a RelayService says of itself: whether it is ready, its status and its metrics.
 #include <fmt/format.h>
 
+#include <numeric>
+
 #include "base/version.h"
 #include "node/io/usage.h"
 #include "node/relay/relay_service.h"
@@ -58,6 +60,7 @@ RelayService::Sample RelayService::sample() const {
 
 Instant RelayService::keep_sample() {
   samples_[0] = std::exchange(samples_[1], sample());
+  recent_.note(samples_[1].at, process_->traffic().counters);
   return samples_[1].at + kSampleEvery;
 }
 
@@ -135,7 +138,13 @@ RelayStatus RelayService::status() const {
           .datagrams_per_s = static_cast<double>(now.datagrams - before.datagrams) / seconds,
           .cpu_share = to_seconds(busiest) / seconds,
           .hold_ms_p99 = to_ms(now.hold.since(before.hold).quantile(0.99)),
-          .resident_bytes = resident_bytes()};
+          .resident_bytes = resident_bytes(),
+          .recent = recent_.at(now.at, process_->traffic().counters),
+          .admitted_share = load.open_share,
+          .cores_busy = to_seconds(std::reduce(now.work.begin(), now.work.end()) -
+                                   std::reduce(before.work.begin(), before.work.end())) /
+                        seconds,
+          .query_cpu_s = queries_ ? to_seconds(queries_->cpu_time()) : 0};
 }
 
 Metrics RelayService::metrics() const {
