@@ -17,16 +17,20 @@ Spell = list[tuple[float, int]]
 
 
 def _named_spells(traffic: Traffic, sender: int, receivers: int) -> list[tuple[int, Spell]]:
-    """The car's quickest frame is taken to have left as it was captured."""
+    """Each stream's stamps have a zero of their own. Its quickest frame is taken to have left at once."""
     aired = air.broadcasts((sent.at, sent.message) for sent in traffic.aired if sent.car == sender)
-    stamps = [(frame.capture_stamp - aired[0].capture_stamp) % 2**32 / _STAMPS_PER_S for frame in aired]
-    offset = min((frame.began - stamp for frame, stamp in zip(aired, stamps)), default=0)
+    zeros: dict[int, int] = {}
+    stamps = [(frame.capture_stamp - zeros.setdefault(frame.stream, frame.capture_stamp)) % 2**32
+              / _STAMPS_PER_S for frame in aired]
+    offsets: dict[int, float] = {}
+    for frame, stamp in zip(aired, stamps):
+        offsets[frame.stream] = min(offsets.get(frame.stream, inf), frame.began - stamp)
     found: list[tuple[int, Spell]] = []
     name, before = -1, -inf
     for frame, stamp in zip(aired, stamps):
         if frame.stream != name or stamp - before > _GAP_THAT_ENDS_A_STREAM:
             found.append((frame.stream, []))
-        found[-1][1].append((stamp + offset, frame.video_bytes(receivers)))
+        found[-1][1].append((stamp + offsets[frame.stream], frame.video_bytes(receivers)))
         name, before = frame.stream, stamp
     return found
 
