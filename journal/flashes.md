@@ -46,6 +46,10 @@ It is stricter than WCAG, and sidelink does nothing about a camera's own picture
 - Video that is passed through is dimmed by decoding it, as below.
 - A program with its own decoder is told when to dim, by `sidelink_frame_must_dim()`.
 
+## A dimmed picture at an RTP output
+
+The check from outside once found only 99.49% of far cars kept in reduced frames at the RTP viewer, and the picture that it saved of that was a dimmed one. Such a picture is encoded again after its contrast has been halved, and the step had stayed the same. It now has half the step.
+
 ## Video that is passed through
 
 It flashed 5.5 times a second on a player's pixels in 0.7.0, when only each sixth frame arrived and that was a key frame. Withholding those frames would break a promise, and not asking for key frames does not help, since a receiver asks by itself.

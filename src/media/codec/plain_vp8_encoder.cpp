@@ -25,10 +25,10 @@ class Draft {
   explicit Draft(int threads) : threads_(threads) {}
   ~Draft() { settle(); }
 
-  void begin(vp8::Canvas& reference, PictureSize size) {
+  void begin(vp8::Canvas& reference, PictureSize size, int step) {
     reference_ = &reference;
     image_ = reference.image();
-    coder_.emplace(kStep, &*image_);
+    coder_.emplace(step, &*image_);
     size_ = size;
     canvas_.begin(size);
     sources_.begin(size);
@@ -165,13 +165,14 @@ struct PlainVp8Encoder::State {
   explicit State(int threads) : draft(threads) {}
 
   Draft& current_draft() {
-    if (!std::exchange(drafting, true)) draft.begin(reference, *size);
+    if (!std::exchange(drafting, true)) draft.begin(reference, *size, step);
     return draft;
   }
 
   std::optional<PictureSize> size;  // of the reference, if there is one
   vp8::Canvas reference;
   bool drafting = false;
+  int step = kStep;
   Draft draft;
   vp8::Encoder key_encoder;
 };
@@ -182,6 +183,13 @@ PlainVp8Encoder::~PlainVp8Encoder() = default;
 PlainVp8Encoder::PlainVp8Encoder(PlainVp8Encoder&&) noexcept = default;
 PlainVp8Encoder& PlainVp8Encoder::operator=(PlainVp8Encoder&&) noexcept = default;
 
+void PlainVp8Encoder::set_dimmed(bool dimmed) {
+  const int step = dimmed ? kStep / 2 : kStep;
+  if (std::exchange(state_->step, step) == step) return;
+  state_->draft.settle();
+  state_->drafting = false;
+}
+
 void PlainVp8Encoder::prepare(const Picture& picture, Window window) {
   if (state_->size == picture.size()) state_->current_draft().prepare(picture, window);
 }
@@ -190,7 +198,7 @@ Result<PlainVp8Frame> PlainVp8Encoder::encode(const Picture& picture, bool key_w
   if (Result<> usable = check_size(picture.size()); !usable) return fail(usable.error());
   State& state = *state_;
   const bool key = key_wanted || state.size != picture.size();
-  const Result<ByteView> vp8 = key ? state.key_encoder.encode(vp8::Image(picture), nullptr, kStep)
+  const Result<ByteView> vp8 = key ? state.key_encoder.encode(vp8::Image(picture), nullptr, state.step)
                                    : state.current_draft().finish(picture);
   state.draft.settle();
   if (key) state.reference = state.key_encoder.canvas();

@@ -24,6 +24,9 @@ class PlainVp8Encoder {
   PlainVp8Encoder(PlainVp8Encoder&&) noexcept;
   PlainVp8Encoder& operator=(PlainVp8Encoder&&) noexcept;
 
+  // Pictures of half the contrast get half the step, or a distant car would be lost in them.
+  void set_dimmed(bool dimmed);
+
   // Says that the next picture will probably have these pixels in that window. It only saves time later:
   // whatever turns out otherwise is encoded again.
   void prepare(const Picture& picture, Window window);

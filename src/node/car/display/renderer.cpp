@@ -22,6 +22,7 @@ void Renderer::decode_pieces(std::span<const ReceivedPiece> pieces, bool encodes
 }
 
 Result<const media::Picture*> Renderer::render(const ReceivedFrame& frame, media::Overlay overlay) {
+  encoder_.set_dimmed(overlay.dimmed);
   overlay.coverage = marking_.of(frame.coverage, frame.deadline);
   if (frame.codec != Codec::kTiles) return render_plain(frame, overlay);
   const auto draw = [&](const media::DecodedFrame& decoded) -> const media::Picture* {
