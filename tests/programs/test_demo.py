@@ -84,7 +84,8 @@ class DemoTest(DemoRig):
 
         browser.find_element(By.ID, "handoff").click()
         until("the convoy is at site 2", lambda: "Relay 2\nthe convoy's site" in text("relays"))
-        until("its cars have followed", lambda: self.figures()["relays"][2]["cars"] == 8)
+        # Of the eleven, only the car that is parked near the corner is in no stream.
+        until("its cars have followed", lambda: self.figures()["relays"][2]["cars"] == 10)
         browser.find_element(By.ID, "kill").click()
         until("the relay is down", lambda: "the convoy's site\n● down" in text("relays").replace(" ●", "\n●"))
         browser.find_element(By.ID, "burst").click()

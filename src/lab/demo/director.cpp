@@ -110,10 +110,11 @@ Result<> Director::black_out(Duration span, double level) {
 
 Result<> Director::hand_off() {
   const auto next = static_cast<SiteId>((raw(site_) + 1) % scenario_.city.sites);
-  return run_.hand_off(0, next).and_then([&] { return run_.hand_off(1, next); }).map([&] {
-    site_ = next;
-    note("handoff", kHandoffLasts);
-  });
+  for (uint32_t convoy = 0; convoy < scenario_.convoy_count(); ++convoy)
+    if (Result<> moved = run_.hand_off(convoy, next); !moved) return moved;
+  site_ = next;
+  note("handoff", kHandoffLasts);
+  return {};
 }
 
 // The convoy's own. If that is dead already, the one that took the most of its cars.

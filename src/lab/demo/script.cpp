@@ -38,7 +38,7 @@ Result<Scenario> make_scenario(const Settings& settings, uint32_t cores) {
                   .width = static_cast<uint32_t>(at_corner.width),
                   .height = static_cast<uint32_t>(at_corner.height)};
   corner.corner = {.layout = Layout::kTee,
-                   .cameras = {Role::kRoadside, Role::kTurned},
+                   .cameras = {Role::kRoadside, Role::kParked},
                    .degrees = {85, 95},
                    .speed_kmh = {28, 36},
                    .told = Told::kNothing,
