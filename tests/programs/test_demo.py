@@ -74,7 +74,9 @@ class DemoTest(DemoRig):
 
         for view in ("camera", "direct", "repaired", "both"):
             until(f"{view} shows the sky", lambda: colour(view)[2] > 150)
+        browser.execute_script("byId('round').scrollIntoView()")
         until("the corner view has its violet border", lambda: browser.execute_script(VIOLET))
+        browser.execute_script("scrollTo(0, 0)")
         until("the ledger is shown", lambda: "Car 4" in text("ledger"))
         for width in self.widths():
             calm, troubled = browser.execute_script(PLACES)

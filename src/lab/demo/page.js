@@ -52,7 +52,9 @@ async function followPictures(strip) {
   let drawn = Promise.resolve();
   while (!over) {
     try {
-      const reply = document.hidden ? await sleep(stateEveryMs) : await fetch(strip.path);
+      // A browser has only six connections for all its tabs, so the corner is fetched only while it is in sight.
+      const below = byId(strip.names[0]).getBoundingClientRect().top > window.innerHeight;
+      const reply = document.hidden || (below && strip !== strips[0]) ? await sleep(stateEveryMs) : await fetch(strip.path);
       const blob = reply?.status === 200 && (await reply.blob());
       await drawn;
       if (blob && filming) drawn = drawViews(strip, blob).catch(() => blankViews(strip.names));
