@@ -58,6 +58,10 @@ The old product and the new ran by turns on a quiet machine, on seeds 301 to 303
 Lone streams are unchanged to the frame: `nr-v2x` misses 6.6% and `real-street` 6.8%. The gain in `jam` is smaller than in the trials, whose fit was kinder at an age of two pictures and whose runs were shorter.
 Fixed streams in `jam-nr` lose four points more of what they send. We did not find why.
 
+**On ns-3,** six real cars streamed the town to one viewer each for 10 s, by turns with 0.7.0 (`streams.py --streams 6 --receivers 1 --seconds 10`). 0.7.0 missed 12.3, 11.1 and 26.5%, and this build 2.8, 1.6 and 6.8.
+That holds the new codec's gain too. All ran on four cores of a busy machine. `sim` missed 2.4% of 7 s with starts spread over a second, where the product before complaints missed 2.0.
+With all six starting in the same instant it missed 24%, and 27 before, half of it before the first picture. So a start together is still slow.
+
 **A forest overfills a jam.** A stream claims one packet until its frames show more, so at first three times too many begin, and each then has its 30 s. A waiting stream's key frames could give a first guess, at about a third of their size.
 
 ## What lost
