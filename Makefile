@@ -27,7 +27,7 @@ all: build/release/build.ninja  ## Build build/release/sidelink
 	@packages/install build
 	cmake --build --preset release -j $(JOBS) --target sidelink sidelink_gstreamer
 
-demo: all  ## Run three relays and two convoys of four; CLIP=file streams that clip
+demo: all  ## Run three relays, two convoys and a blind corner; CLIP=file streams that clip
 	build/release/sidelink demo $${CLIP:+--clip "$$CLIP"}
 
 test: all $(TEST_TOOLS)  ## Run the tests

@@ -6,7 +6,7 @@ namespace sidelink::cli {
 inline constexpr const char* kCheckSummary =
     "Judge a run's records again, and rewrite summary.json and report.html";
 inline constexpr const char* kDemoSummary =
-    "Run three relays and two convoys of four, with a live page and a side-by-side video";
+    "Run three relays, two convoys and a blind corner, with a live page and a side-by-side video";
 inline constexpr const char* kPlanSummary =
     "Simulate what each way of repairing would cost a fleet, and gain";
 inline constexpr const char* kRoleSummary =
