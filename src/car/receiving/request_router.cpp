@@ -71,8 +71,8 @@ void RequestRouter::note_fresh_loss(const wire::Feedback& request) {
 
 bool RequestRouter::spares_air(Instant now) const {
   const AirGauge& air = context_.air;
-  if (context_.channel.is_crowded(now)) return context_.policy().direct_resend && air.is_nearly_full();
-  return air.is_nearly_full() || (air.is_busy(now) && !expects_resend());
+  if (context_.policy().direct_resend && air.is_nearly_full()) return true;
+  return !context_.channel.is_crowded(now) && air.is_busy(now) && !expects_resend();
 }
 
 int RequestRouter::copies_least() const { return detector_.overtaken_share() > kOvertakenOften ? 2 : 1; }
