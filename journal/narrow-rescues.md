@@ -3,7 +3,7 @@
 **Decision.** Each receiver has one figure, its hunger: the cheap frames that it has missed since its last rescue, outside heavy bursts. After eight it may have a repair at any price,
 and the hungrier it is, the deeper it reaches into the reserves. Those are two thirds of a window's free income, and 6 kB less a second's income.
 
-**Status.** It stands. It replaces the rule that saved a repair for each receiver that had missed more, and the [third of the income](bugs/K7-reserve-went-to-the-first.md) that was kept.
+**Status.** It stands, with [the hungriest first](relay-states.md). It replaces the rule that saved a repair for each receiver that had missed more, and the [third of the income](bugs/K7-reserve-went-to-the-first.md) that was kept.
 
 **Problem.** At 0.5 Mbps the cap pays for about one repair a second, and promise 5 owes each of three receivers a rescue within 2 s and 20 chances (K7, J36, K13).
 Traces of the receivers that went without showed three causes, of which only the last was known:

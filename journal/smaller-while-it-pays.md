@@ -12,8 +12,9 @@ Figures are missed frames in percent under `sim`, with one receiver and three. U
 
 ## How far
 
-A controller with one fixed aim shrinks to the least size whenever the aim cannot be met. Ours bears 3% of misses at the full size, and more as the root of how much smaller frames are.
-An ordinary street then gives up a few packets, which hardly show, and only a hard one goes all the way.
+A controller with one fixed aim shrinks to the least size whenever the aim cannot be met. Ours bears 4.2% of misses at the full size, and 6% at a quarter of it.
+The trials below bore 3% and 6%. With that, an ordinary street's three receivers missed 0.5 to 0.8 points less on two clips, but at 3.0 to 3.3 Mbps, and for 0.4 to 1.6 dB. That does not pay.
+Bearing 5%, it kept 3.8 to 3.9 Mbps and its dB.
 
 These are 24 s of two clips that are not held back, with three receivers under scattered loss. The dB are of what was on the screen, so a missed frame scores as what stood there.
 
@@ -71,5 +72,5 @@ A threshold of 12% in place of 20% kept full frames at a crowding of 0.1, and mi
 
 ## The checker
 
-It knew only bursts and heavy loss as trouble. A frame may now also be small while a receiver has missed, in the last 10 s and outside bursts, half of what the product bears at that size.
+It knew only bursts and heavy loss as trouble. A frame may now also be small while a receiver has missed, in the last 10 s and outside bursts, 1.5% over the root of the frame's share of the usual size. That is a third to a half of what the product bears.
 So a little trouble excuses only a little shrinking, and none is excused for long after it. It counts true misses, and the sender goes by the chances that it gave its repairs.

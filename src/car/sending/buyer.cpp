@@ -3,7 +3,9 @@
 namespace sidelink::car {
 namespace {
 
-// A repair is refused if its chance of arriving in time is below this.
+// A repair that will probably be late is refused, unless its frame is worth so much more than others, or its
+// receiver is overdue for a rescue. With under the least chance it always is.
+constexpr double kFramesSavedMin = 0.5;
 constexpr double kChanceMin = 0.1;
 
 // Late repairs are billed too. Even with budget to spare, only this share of it may be expected to go on
@@ -39,9 +41,9 @@ Asks Buyer::choose(const SentFrame& frame, const Asks& asks, Instant now) {
   for (Ask* ask : asks) {
     // A frame that comes a little late still serves those that refer to it, unless the burst takes them too.
     const double later = ask->in_burst ? std::min(frame.dependants, 2.0) : frame.dependants;
-    const double value =
-        (worth(ask->since_shown) * ask->chance + later * std::sqrt(ask->chance)) * (1 - ask->radio_chance);
-    if (ask->chance < kChanceMin) {
+    const double saved = worth(ask->since_shown) * ask->chance + later * std::sqrt(ask->chance);
+    const double value = saved * (1 - ask->radio_chance);
+    if (ask->chance < kChanceMin || (saved < kFramesSavedMin && !ask->overdue())) {
       ask->refuse(Counter::kRefusedLate, context_.counters);
       continue;
     }
