@@ -34,9 +34,9 @@ Commit 83828b5a has both. The table has 14 states, and `try_due()` has 20 lines.
 
 | | far relays | edge zone, with resends |
 | --- | --- | --- |
-| the old rules | 2.08 | 0.81 |
+| the old rules | 2.08 | 0.81, on the whole scenario |
 | the table, with slow relays only called, and 2% for bettering | 1.23 | 0.67 |
-| and soundings draw on the same ration | 1.23 | 0.55 |
+| and soundings are 0.7 s apart, now only beyond that ration | 1.23 | 0.55 |
 | and no modem is woken for a repair that cannot come, and receivers gather at the sender's own relay | 1.04 | |
 | and only one slow relay is tried at a time | 0.99 | 0.53 |
 
@@ -65,4 +65,4 @@ A modem that has held attaches for seconds may let them go newest first. The sen
 
 ## Not found
 
-A new stream once spent 8.3% in its first 0.4 s, on a host that stalled. Under `sim` we paused every car and relay for 10 to 56 ms at a time, a fifth to a quarter of the time, through about 350 short streams. None passed 6.6%.
+A new stream once spent 8.3% in its first 0.4 s, on a host that stalled. Under `sim` we paused every car and relay for 10 to 56 ms at a time, for about a quarter of the time, through about 400 short streams. None passed 6.6%.

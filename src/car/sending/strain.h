@@ -1,10 +1,9 @@
 // How much smaller one receiver's lasting misses call for frames to be, as under scattered loss or behind a
 // slow cell. It knows nothing of bursts, or of the other receivers.
 //
-// A smaller frame is damaged less often, so such misses fall nearly in proportion. The first bytes that are
-// given up hardly show, and the last cost much of the picture's sharpness. So the smaller frames are, the
-// more misses are borne. The size settles where as many are missed as are borne, and grows back when there
-// are fewer. See journal/smaller-while-it-pays.md.
+// A smaller frame is damaged less often, so such misses fall nearly in proportion. The size settles where as
+// many are missed as an ordinary street misses anyway, and grows back when there are fewer. To miss fewer
+// than that would cost more sharpness than it is worth. See journal/smaller-while-it-pays.md.
 #pragma once
 
 #include <algorithm>
