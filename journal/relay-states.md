@@ -58,6 +58,19 @@ These are ten scenarios that had failed, on two seeds each that nothing was tune
 The last is within the noise, and was left out. The wait first ran from long ago, so a new stream spent its failover's reserve at its first miss. It now runs from the viewer's joining.
 After three late repairs, a viewer of a stream at the least rate waited up to 8.2 s for its rescue, and now waits 5.9.
 
+## Repairs that will probably be late
+
+A repair was bought down to a chance of 10%. It must now be expected to save half a frame, unless its viewer is overdue. On seed 8101, with one receiver and three:
+
+| | missed | cellular, % of the stream |
+| --- | --- | --- |
+| slow legs, before | 9.87, 9.58 | 1.96, 3.30 |
+| slow legs, after | 9.82, 9.67 | 1.05, 2.15 |
+| edge zone, before | 8.03, 7.62 | 3.52, 4.68 |
+| edge zone, after | 8.18, 7.72 | 3.01, 4.25 |
+
+Frames are then a little smaller, which hides some of the cost. Behind slow legs over half of the repair bytes that remain still come late. We did not trace why.
+
 ## An old attach's answer ended a working path
 
 A modem that has held attaches for seconds may let them go newest first. The sender took each answer for a new session, which had then already expired, and so lost its path again every 0.7 s.

@@ -12,9 +12,10 @@ Figures are missed frames in percent under `sim`, with one receiver and three. U
 
 ## How far
 
-A controller with one fixed aim shrinks to the least size whenever the aim cannot be met. Ours bears 4.2% of misses at the full size, and 6% at a quarter of it.
-The trials below bore 3% and 6%. With that, an ordinary street's three receivers missed 0.5 to 0.8 points less on two clips, but at 3.0 to 3.3 Mbps, and for 0.4 to 1.6 dB. That does not pay.
-Bearing 5%, it kept 3.8 to 3.9 Mbps and its dB.
+Frames shrink until 4% are missed outside bursts, which is what an ordinary street's three receivers miss anyway. The first four misses beyond that change nothing.
+
+We first let the aim rise as frames shrank, from 3% to 6%, since the last bytes cost the most sharpness. The trials below have that rule. With it an ordinary street missed 0.5 to 0.8 points less on two clips,
+but at 3.0 to 3.3 Mbps and for 0.4 to 1.6 dB, which does not pay. An aim from 4.2 to 6% left that street alone, but missed 9.8% behind slow legs, where a fixed aim misses about 9.0. So the simpler rule stayed.
 
 These are 24 s of two clips that are not held back, with three receivers under scattered loss. The dB are of what was on the screen, so a missed frame scores as what stood there.
 
@@ -72,5 +73,5 @@ A threshold of 12% in place of 20% kept full frames at a crowding of 0.1, and mi
 
 ## The checker
 
-It knew only bursts and heavy loss as trouble. A frame may now also be small while a receiver has missed, in the last 10 s and outside bursts, 1.5% over the root of the frame's share of the usual size. That is a third to a half of what the product bears.
+It knew only bursts and heavy loss as trouble. A frame may now also be small while a receiver has missed, in the last 10 s and outside bursts, 1.5% over the root of the frame's share of the usual size. The product aims at 4%.
 So a little trouble excuses only a little shrinking, and none is excused for long after it. It counts true misses, and the sender goes by the chances that it gave its repairs.

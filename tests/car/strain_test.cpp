@@ -24,8 +24,8 @@ TEST(Strain, FramesShrinkOnlyAsFarAsTheMissesCallFor) {
     return mean_share(strain, missed_in_full, 10'000);
   };
   EXPECT_GT(settled(0.015), 0.99);
-  EXPECT_NEAR(settled(0.06), 0.75, 0.07);
-  EXPECT_NEAR(settled(0.12), 0.44, 0.07);
+  EXPECT_NEAR(settled(0.06), 0.68, 0.07);
+  EXPECT_NEAR(settled(0.12), 0.36, 0.07);
   EXPECT_NEAR(settled(1), 0.25, 0.02);
 }
 

@@ -15,15 +15,14 @@ class Strain {
  public:
   // Once for each frame, with the chance that the receiver missed it.
   void note(double missed) {
-    excess_ =
-        std::clamp(excess_ + missed - kBorne / std::sqrt(std::sqrt(share())), 0.0, kExcessBorne + kExcessMax);
+    excess_ = std::clamp(excess_ + missed - kBorne, 0.0, kExcessBorne + kExcessMax);
   }
 
   // Of the usual size.
   double share() const { return std::exp(-kStep * std::max(excess_ - kExcessBorne, 0.0)); }
 
  private:
-  static constexpr double kBorne = 0.042;    // of frames, at the usual size
+  static constexpr double kBorne = 0.04;     // of frames
   static constexpr double kExcessBorne = 4;  // frames, which chance alone may take
   static constexpr double kStep = 0.15;      // each further miss takes so much off the size
   static constexpr double kExcessMax = 9.5;  // beyond those, and then frames have a quarter of it

@@ -16,8 +16,7 @@ constexpr Duration kTroubleLasts = 1s;
 constexpr size_t kTroubleLosesOneIn = 4;
 
 // Lasting misses call for frames of a share s of the usual size only while a receiver has lately missed more
-// than this share of its frames outside bursts, divided by the root of s. That is up to half of what the
-// product aims at.
+// than this share of its frames outside bursts, divided by the root of s. The product aims at 4%.
 constexpr double kLastingMissedShare = 0.015;
 constexpr Duration kLately = 10s;
 
