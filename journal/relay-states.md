@@ -69,7 +69,8 @@ A repair was bought down to a chance of 10%. It must now be expected to save hal
 | edge zone, before | 8.03, 7.62 | 3.52, 4.68 |
 | edge zone, after | 8.18, 7.72 | 3.01, 4.25 |
 
-Frames are then a little smaller, which hides some of the cost. Behind slow legs over half of the repair bytes that remain still come late. We did not trace why.
+Two tests of the 2 s then failed. A sender whose own way down is slow guessed the chance from its round trip, and now goes by its answers. And the first repair after a stop waited for a second quick journey, so it is exempt.
+The table is from before those two changes. Frames are a little smaller with the rule, which hides some of the cost. Behind slow legs over half of the repair bytes that remain still come late. We did not trace why.
 
 ## An old attach's answer ended a working path
 

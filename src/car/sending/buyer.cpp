@@ -3,8 +3,9 @@
 namespace sidelink::car {
 namespace {
 
-// A repair that will probably be late is refused, unless its frame is worth so much more than others, or its
-// receiver is overdue for a rescue. With under the least chance it always is.
+// A repair that will probably be late is refused, unless its frame is worth so much more than others, or a
+// promise needs it: as an overdue rescue, or to resume repairs in time. With under the least chance it always
+// is.
 constexpr double kFramesSavedMin = 0.5;
 constexpr double kChanceMin = 0.1;
 
@@ -43,7 +44,7 @@ Asks Buyer::choose(const SentFrame& frame, const Asks& asks, Instant now) {
     const double later = ask->in_burst ? std::min(frame.dependants, 2.0) : frame.dependants;
     const double saved = worth(ask->since_shown) * ask->chance + later * std::sqrt(ask->chance);
     const double value = saved * (1 - ask->radio_chance);
-    if (ask->chance < kChanceMin || (saved < kFramesSavedMin && !ask->overdue())) {
+    if (ask->chance < kChanceMin || (saved < kFramesSavedMin && !ask->overdue() && !ask->resumes)) {
       ask->refuse(Counter::kRefusedLate, context_.counters);
       continue;
     }
