@@ -58,19 +58,20 @@ These are ten scenarios that had failed, on two seeds each that nothing was tune
 The last is within the noise, and was left out. The wait first ran from long ago, so a new stream spent its failover's reserve at its first miss. It now runs from the viewer's joining.
 After three late repairs, a viewer of a stream at the least rate waited up to 8.2 s for its rescue, and now waits 5.9.
 
-## Repairs that will probably be late
+## Refusing repairs that will probably be late, which lost
 
-A repair was bought down to a chance of 10%. It must now be expected to save half a frame, unless its viewer is overdue. On seed 8101, with one receiver and three:
+A repair is bought down to a chance of 10%, within an allowance for waste. Commit 248567a3 demands that it be expected to save half a frame, unless its viewer is overdue. On seed 8101, with one receiver and three:
 
 | | missed | cellular, % of the stream |
 | --- | --- | --- |
 | slow legs, before | 9.87, 9.58 | 1.96, 3.30 |
-| slow legs, after | 9.82, 9.67 | 1.05, 2.15 |
+| slow legs, with it | 9.82, 9.67 | 1.05, 2.15 |
 | edge zone, before | 8.03, 7.62 | 3.52, 4.68 |
-| edge zone, after | 8.18, 7.72 | 3.01, 4.25 |
+| edge zone, with it | 8.18, 7.72 | 3.01, 4.25 |
 
-Two tests of the 2 s then failed. A sender whose own way down is slow guessed the chance from its round trip, and now goes by its answers. And the first repair after a stop waited for a second quick journey, so it is exempt.
-The table is from before those two changes. Frames are a little smaller with the rule, which hides some of the cost. Behind slow legs over half of the repair bytes that remain still come late. We did not trace why.
+Two tests of the 2 s then failed, and that commit mends both. A sender whose own way down is slow guessed the chance from its round trip, and the first repair after a stop waited for a second quick journey.
+But in a crowded cell it rescued 791 frames in place of about 1,000, and lost the gain of naming the cell. There one late journey makes the next chances seem worse than they are.
+Behind slow legs over half of its repair bytes still came late. So it was taken out. The estimate of the chance must be mended first, and the rule then halves a slow cell's bill.
 
 ## An old attach's answer ended a working path
 

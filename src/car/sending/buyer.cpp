@@ -3,10 +3,7 @@
 namespace sidelink::car {
 namespace {
 
-// A repair that will probably be late is refused, unless its frame is worth so much more than others, or a
-// promise needs it: as an overdue rescue, or to resume repairs in time. With under the least chance it always
-// is.
-constexpr double kFramesSavedMin = 0.5;
+// A repair is refused if its chance of arriving in time is below this.
 constexpr double kChanceMin = 0.1;
 
 // Late repairs are billed too. Even with budget to spare, only this share of it may be expected to go on
@@ -42,9 +39,9 @@ Asks Buyer::choose(const SentFrame& frame, const Asks& asks, Instant now) {
   for (Ask* ask : asks) {
     // A frame that comes a little late still serves those that refer to it, unless the burst takes them too.
     const double later = ask->in_burst ? std::min(frame.dependants, 2.0) : frame.dependants;
-    const double saved = worth(ask->since_shown) * ask->chance + later * std::sqrt(ask->chance);
-    const double value = saved * (1 - ask->radio_chance);
-    if (ask->chance < kChanceMin || (saved < kFramesSavedMin && !ask->overdue() && !ask->resumes)) {
+    const double value =
+        (worth(ask->since_shown) * ask->chance + later * std::sqrt(ask->chance)) * (1 - ask->radio_chance);
+    if (ask->chance < kChanceMin) {
       ask->refuse(Counter::kRefusedLate, context_.counters);
       continue;
     }

@@ -220,19 +220,14 @@ Duration Granter::journey_min(const Ask& ask) const {
   return std::min(path_.round_trip().least(), fortunes_.at(ask.car).journeys.usual_answer() + kJourneyError);
 }
 
-// Our round trip is the guess at a journey, unless even its least is slower than answers have been.
 double Granter::chance(const SentFrame& frame, const Ask& ask, Instant now) {
   const RoundTrip& trip = path_.round_trip();
-  const Duration least = journey_min(ask);
-  const Journey guess =
-      least < trip.least() ? Journey{least, least / 3} : Journey{trip.mean(), trip.deviation()};
-  return fortunes_[ask.car].journeys.chance(frame.time_left(ask, now), ask.wanted.size(), guess, now);
+  return fortunes_[ask.car].journeys.chance(frame.time_left(ask, now), ask.wanted.size(),
+                                            {trip.mean(), trip.deviation()}, now);
 }
 
 void Granter::weigh_misses(Ask& ask, Instant now) {
-  Fortune& fortune = fortunes_[ask.car];
-  ask.resumes = fortune.stopped = fortune.stopped || ask.chance == 0;
-  Hunger& hunger = fortune.hunger;
+  Hunger& hunger = fortunes_[ask.car].hunger;
   if (ask.value == 0 && !ask.refusal)
     hunger.note_miss(ask.wanted.size(), ask.chance, ask.burst_loss, 1 - ask.radio_chance);
   ask.hunger = hunger.for_repair(ask.wanted.size(), ask.chance, now);
@@ -375,7 +370,6 @@ void Granter::grant(SentFrame& frame, SiteId site, const Asks& asks, Instant now
   for (Ask* ask : asks) {
     path_.note_granted(ask->car, site, frame.number, now);
     fortunes_[ask->car].hunger.note_granted(now);
-    fortunes_[ask->car].stopped = false;
     ++context_.troubles.repairs.granted;
     quota_.note_granted(ask->car, ask->wanted.size(), now);
     ask->wanted.clear();

@@ -83,7 +83,6 @@ class Granter {
     Instant shown;  // the capture of the last frame that it showed, as its requests tell
     uint8_t rescues = 0;
     Hunger hunger{kLongAgo};
-    bool stopped = false;  // its repairs were, for their lateness, and none has been granted since
     Strain strain;
     Instant helped_at = kLongAgo;  // when it last asked another receiver for resends
     Instant sounded_at = kLongAgo;

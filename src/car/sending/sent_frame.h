@@ -51,7 +51,6 @@ struct Ask {
   double value = 0;                // in frames, when it was first priced
   double hunger = 0;               // as Hunger gives it
   double packets_ahead = 0;        // likewise
-  bool resumes = false;            // it would be the first repair since they were stopped
   std::optional<Counter> refusal;  // the first, since every refused ask is too late in the end
 
   bool overdue() const { return hunger > 0; }  // it is granted at any price
