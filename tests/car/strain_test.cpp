@@ -26,7 +26,7 @@ TEST(Strain, FramesShrinkOnlyAsFarAsTheMissesCallFor) {
   EXPECT_GT(settled(0.015), 0.99);
   EXPECT_NEAR(settled(0.06), 0.68, 0.07);
   EXPECT_NEAR(settled(0.12), 0.36, 0.07);
-  EXPECT_NEAR(settled(1), 0.25, 0.02);
+  EXPECT_NEAR(settled(1), 0.28, 0.02);
 }
 
 TEST(Strain, FramesHaveTheirUsualSizeWithinEightSecondsOfTheLastMiss) {

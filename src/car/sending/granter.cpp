@@ -230,7 +230,7 @@ void Granter::weigh_misses(Ask& ask, Instant now) {
   Hunger& hunger = fortunes_[ask.car].hunger;
   if (ask.value == 0 && !ask.refusal)
     hunger.note_miss(ask.wanted.size(), ask.chance, ask.burst_loss, 1 - ask.radio_chance);
-  ask.hunger = hunger.for_repair(ask.wanted.size(), ask.chance, now);
+  ask.hunger = hunger.for_repair(ask.wanted.size(), ask.chance * (1 - ask.radio_chance), now);
   ask.packets_ahead = 0;
   for (const auto& [car, other] : fortunes_)
     ask.packets_ahead = std::max(ask.packets_ahead, other.hunger.packets_ahead_of(hunger, now));

@@ -19,7 +19,7 @@ class Hunger {
   // `weight` is the chance that the frame is missed without a repair.
   void note_miss(size_t packets, double chance, double burst_loss, double weight = 1);
 
-  // From 0, if that repair must go by the market, to 1.
+  // From 0, if that repair must go by the market, to 1. `chance` is that it makes the rescue.
   double for_repair(size_t packets, double chance, Instant now) const;
 
   // The packets that the other's repairs must leave money for, because this one's turn comes first.

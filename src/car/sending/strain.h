@@ -25,7 +25,7 @@ class Strain {
   static constexpr double kBorne = 0.04;     // of frames
   static constexpr double kExcessBorne = 4;  // frames, which chance alone may take
   static constexpr double kStep = 0.15;      // each further miss takes so much off the size
-  static constexpr double kExcessMax = 9.5;  // beyond those, and then frames have a quarter of it
+  static constexpr double kExcessMax = 8.5;  // beyond those, and then frames have four packets of fifteen
 
   double excess_ = 0;  // frames that were missed beyond those that are borne
 };
