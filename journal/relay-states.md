@@ -73,6 +73,12 @@ Two tests of the 2 s then failed, and that commit mends both. A sender whose own
 But in a crowded cell it rescued 791 frames in place of about 1,000, and lost the gain of naming the cell. There one late journey makes the next chances seem worse than they are.
 Behind slow legs over half of its repair bytes still came late. So it was taken out. The estimate of the chance must be mended first, and the rule then halves a slow cell's bill.
 
+## On fresh seeds
+
+Of the first 930 seeds from 82000000000, 13 failed, on a build that still had that refusal. So the search as a whole fails no less often than before: 1.4% against 1.1%. Of the first ten, four were
+`withheld_in_doubt`, two had nearly all of their requests lost, three lacked money or time for a rescue, and one failed over in 2,035 ms. The last six scenarios, on three other seeds each,
+failed 10 of 18 runs before these changes and 7 after.
+
 ## An old attach's answer ended a working path
 
 A modem that has held attaches for seconds may let them go newest first. The sender took each answer for a new session, which had then already expired, and so lost its path again every 0.7 s.
