@@ -15,7 +15,7 @@ Figures are missed frames in percent under `sim`, with one receiver and three. U
 Frames shrink until 4% are missed outside bursts, which is what an ordinary street's three receivers miss anyway. The first four misses beyond that change nothing.
 
 We first let the aim rise as frames shrank, from 3% to 6%, since the last bytes cost the most sharpness. The trials below have that rule. With it an ordinary street missed 0.5 to 0.8 points less on two clips,
-but at 3.0 to 3.3 Mbps and for 0.4 to 1.6 dB, which does not pay. An aim from 4.2 to 6% left that street alone, but missed 9.8% behind slow legs, where a fixed aim misses about 9.0. So the simpler rule stayed.
+but at 3.0 to 3.3 Mbps and for 0.4 to 1.6 dB, which does not pay. An aim from 4.2 to 6% left that street alone, but missed 9.8% behind slow legs, where a fixed aim misses about 9.0. So the simpler rule stayed. An ordinary street with three receivers then averages 3.4 Mbps.
 
 These are 24 s of two clips that are not held back, with three receivers under scattered loss. The dB are of what was on the screen, so a missed frame scores as what stood there.
 
