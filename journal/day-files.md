@@ -110,7 +110,7 @@ Erasing:
 | | both at once. It takes two minutes, and is not in the tests | 24,648,104 |
 | `erasure`, rules 9 to 12 | 3 homes, an old entry and a late one, lost disks as above, and old copies restored at any time | 472,145 |
 
-The tests take about 15 s each, and demand a violation from each of these 25 variants. The counterexamples are short forms worked out from the rules, with homes a, b and c.
+The tests take about 15 s of CPU each, and demand a violation from each of these 25 variants. The counterexamples are short forms worked out from the rules, with homes a, b and c.
 
 | rule | variant | counterexample |
 | --- | --- | --- |
@@ -211,7 +211,8 @@ A closed file is built from yesterday's draft and the records whose hashes diffe
 The date of the second needs the same agreement of clocks as a close. The command says that the order takes effect at the next close, and `status` names the relays and archives that have yet to carry it out.
 
 Retention cuts the file off after its statement. A car's erasure overwrites its two records with zeros. Both keep the hash, and are repeated after a crash. Zeros or a short file with no order behind them are damage.
-An adjustment's lines and entries lie in a later day's file, and go when an order reaches that day.
+An adjustment's lines and entries lie in a later day's file, and go only when an order reaches that day, so the command names any such day. An undated entry of a car with an erased day cannot be
+compared with all that was closed, and is kept too.
 
 A bill by car, by site or by day is unchanged. One by stream, or by car and site together, gives an erased car's total on a line that says `erased`. Kept entries are listed with their bytes beside the bill, for a person to judge. A car's ordinary repeat is among them.
 
@@ -225,7 +226,7 @@ Backups carry the orders, and each machine notes them in `stamps-seen`. `backup`
 
 ## The conversion
 
-The released formats are 1 to 6 and 8. If 11 has been released by then, take 13, since 0.7.0 takes 12 for damage: it is one bit from 8. `open_schema` already brings each to one set of rows, so there is one converter, from rows.
+The released formats are 1 to 6 and 8. If 11 has been released by then, take 16. A release takes a number that is one bit from its own for damage, and 12 to 15 are each one bit from 5, 6, 8 or 11. `open_schema` already brings each to one set of rows, so there is one converter, from rows.
 
 1. The relay checks that the disk has room for a second copy, and otherwise refuses with the figure, and changes nothing.
 2. It writes a new `ledger.db` with everything but the packed sections, and keeps the old one, unchanged, as `converting.db`. A marker that is synced first says how to finish the two renames. It can now catch up and vote.
