@@ -20,7 +20,7 @@ These are the decisions that stand, at least in part. [Replaced decisions, revie
 - **Replication:** [our own and not a store](ledger-replication.md); [who speaks for a site](ledger-incarnations.md); [sites and shards](ledger-sites.md); [epochs and healing](ledger-epochs.md); [founders](ledger-founders.md); [metros](metros.md); [old relays and new disks](old-relays-and-new-disks.md); [failed syncs](failed-syncs.md); [ended epochs](ledger-ended-epochs.md); [three homes and missed ends](three-homes-and-missed-ends.md); [the fleet's mark](fleet-mark.md); [one verdict](one-verdict.md).
 - **Lost disks:** [past the cover](recovery-past-the-cover.md); [no clock dates a loss](losses-without-clocks.md); [stamps](ledger-stamps.md).
 - **The store:** [a log inside SQLite](ledger-store.md); [live entries](live-entries.md); [sorted runs](sorted-runs.md); [damage and full disks](ledger-format-2.md); [keeping every leg](ledger-every-leg.md).
-- **Bills:** [closing a day](ledger-closing.md); [large bills](streaming-bills.md); [carriers' files](operators-files.md); [rows that are no records](rows-that-are-no-records.md).
+- **Bills:** [closing a day](ledger-closing.md); [a closed day as a file](day-files.md), which is not built; [large bills](streaming-bills.md); [carriers' files](operators-files.md); [rows that are no records](rows-that-are-no-records.md).
 
 ## Security
 
@@ -37,11 +37,11 @@ These are the decisions that stand, at least in part. [Replaced decisions, revie
 - **The codec:** [which codec](codec.md); [our own VP8](own-vp8.md); [a tile format of our own](own-format.md); [levels all at once](levels-at-once.md); [a step for each row](row-pace.md); [small things stay in sight](small-things.md); [tiles](tiles.md); [pieces](pieces.md); [small frames show the whole road](graded-pictures.md); [a car's own codec](own-codec.md).
 - **Displays:** [the display checks last](display-checks-last.md); [a screen that does not flash](flashes.md); [from sensor to screen](sensor-to-screen.md); [what a viewer can know](viewers-evidence.md); [video that nothing would label](unlabelled-video.md); [the player asks the time](player-asks-the-time.md); [the driver's record](driver-record.md).
 - **In the car:** [GStreamer's elements](gstreamer-elements.md); [one owner of a picture's age](one-age.md); [time without a view](time-of-a-view.md); [what an overlay needs](frame-annex.md).
-- **The car ahead:** [which car](car-ahead.md); [when to believe it](car-ahead-believed.md); [GNSS time](gnss-time.md); [blind corners](blind-corners.md).
+- **The car ahead:** [which car](car-ahead.md); [when to believe it](car-ahead-believed.md); [GNSS time](gnss-time.md); [blind corners](blind-corners.md); [dead ends and ordinary fixes](dead-ends.md); [corners in the lab](corners-in-the-lab.md).
 
 ## Processes
 
-- **Structure:** [around the cores](processes.md); [the event loop](event-loop.md); [a car's threads](car-threads.md); [what limits a relay](relay-capacity.md); [a relay's workers](relay-workers.md); [shedding whole streams](whole-streams.md); [what a datagram costs](relay-datagram-cost.md); [switches that are off](switches.md).
+- **Structure:** [around the cores](processes.md); [the event loop](event-loop.md); [a car's threads](car-threads.md); [what limits a relay](relay-capacity.md); [a relay's workers](relay-workers.md); [shedding whole streams](whole-streams.md); [what a datagram costs](relay-datagram-cost.md); [AF_XDP](af-xdp.md); [frames at one relay](frames-at-one-relay.md); [switches that are off](switches.md).
 - **Hardware:** [radios and modems](radios-and-modems.md); [named links](named-links.md); [a car's computer](car-computer.md).
 
 ## Lab
