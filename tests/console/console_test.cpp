@@ -59,7 +59,7 @@ struct Answers : testing::Test {
 
   Json get(const std::string& target, int status = 200) {
     const http::Response response = ask(target);
-    const Json body = Json::parse(response.body);
+    Json body = Json::parse(response.body);
     if (response.status == 202) return get(body.at("next"), status);
     EXPECT_EQ(response.status, status) << target << ": " << response.body;
     return body;

@@ -241,6 +241,7 @@ TEST_F(Simulate, DrawnScenariosLoadHealAndLoseOnlyTheDisksThatTheLedgerCovers) {
     }
     EXPECT_LE(disks_lost.size(), std::min(2U, (scenario.city.sites - 1) / 2)) << seed;
   }
+  EXPECT_TRUE(faults_seen.insert(Fault::kFlood).second);  // which only real processes can have
   EXPECT_EQ(faults_seen.size(), raw(Fault::kPauseCar) + 1);
 }
 
