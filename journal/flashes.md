@@ -43,7 +43,7 @@ It is stricter than WCAG, and sidelink does nothing about a camera's own picture
 
 - A dimmed picture has half the contrast, on top of what a reduced frame has lost. The other choice at that moment is no picture.
 - The notices are brighter at night than they were.
-- Video that is passed through is dimmed by decoding it, as below.
+- Video that is passed through can still flash, as below.
 - A program with its own decoder is told when to dim, by `sidelink_frame_must_dim()`.
 
 ## A dimmed picture at an RTP output
@@ -62,6 +62,9 @@ A player comes back from a lost view only at a key frame, and a decoder can begi
 | Baseline, 2 Mbps, now | 48 | 2.5 |
 
 On a busy machine a key frame of 45 kB in CABAC took 20 to 29 ms to decode and 10 to 15 to encode, so in the second row no dimmed frame was in time. Those frames would have been shown undimmed, so the limit on flashes does cost frames there.
+
+**This design (4cca2d10) was removed.** The check from outside failed with it: one viewer missed 7 frames that had arrived whole and in time, and put out 34 pictures that were not the sender's bytes. Another missed 26.
+Promises 1 and 5 come before the limit on flashes. The rule that a corner's video is never shown without its banner stays.
 
 ## Labels in other languages
 

@@ -13,3 +13,8 @@ No page gave megabytes or money, and none said that the default costs over ten t
 | **Echoes as large as a repair** | An echo has another mark than a probe and the same size, so a server neither amplifies nor answers another server. |
 
 The plan has no crowded channel. That makes resends look their best, so the output says so.
+
+## Frames of a fixed size
+
+The plan first let frames shrink, as cars do by default. Once lasting misses made them shrink, a cell with legs of 35 ms seemed to take misses from 17.2 to 14.2%, though it can carry no repair in time.
+A viewer with no way of repair sends no requests, so only the other rows shrank. The plan now keeps frames at their size in every row. Shrinking with no repairs at all is not built.

@@ -8,7 +8,9 @@
 #include "media/display/display.h"
 #include "media/display/flash_guard.h"
 #include "media/display/overlay.h"
+#include "media/rtp/rtp_output.h"
 #include "media/sources/road.h"
+#include "support/known_bug.h"
 
 namespace sidelink::media {
 namespace {
@@ -167,6 +169,21 @@ TEST(Flashes, ADimmedRoadKeepsHalfItsContrast) {
     dim(picture);
     EXPECT_EQ(picture.row(0, 0)[0] - picture.row(0, 0)[1], 20) << level;
   }
+}
+
+// The car cannot dim video that it does not decode.
+TEST(KnownBugOfFlashes, VideoThatIsPassedThroughCanFlashIfEachFrameThatArrivesIsAKeyFrame) {
+  RtpOutput output(Codec::kVp8, 1);
+  const auto shown = [&](int frame) {
+    const Instant now = Instant{1h} + frame * kFrameGap;
+    output.tick(now);
+    const ReceivedFrame key{.codec = Codec::kVp8,
+                            .number = static_cast<FrameNumber>(frame),
+                            .deadline = now + 20ms,
+                            .bytes = {0}};
+    return every_sixth(frame) && output.on_frame(key, now).value();
+  };
+  known_bug([&] { EXPECT_LT(flashing_area(day(), false, shown), kAreaMax); });
 }
 
 }  // namespace

@@ -198,49 +198,15 @@ TEST(View, DimsTheRoadThatWouldFlashAndWithholdsNoFrame) {
 
 // It takes what an RTP output would send.
 struct StockPlayer : Screen {
-  StockPlayer() : Screen({.takes = Takes::kBitstream, .regular_keys = true, .dims = false}) {}
+  StockPlayer() : Screen({.takes = Takes::kBitstream, .regular_keys = true}) {}
   std::optional<ViewTrouble> show(const ReceivedFrame& frame, const media::Picture*,
                                   const Receipt&) override {
     got.push_back(frame.bytes);
-    const auto picture = frame.codec == Codec::kH264 ? h264.decode(frame.bytes) : vp8.decode(frame.bytes);
-    levels.push_back(picture ? (*picture)->row(0, 100)[100] : 0);
     return kShown;
   }
 
   std::vector<Bytes> got;
-  std::vector<int> levels;
-  media::H264RoundTrip h264;
-  media::Vp8Decoder vp8;
 };
-
-TEST(View, VideoThatIsPassedThroughIsDimmedForAPlayerTooAndOnlyThenEncodedAgain) {
-  media::Picture bright({320, 192});
-  media::fill(bright, {0, 0, 320, 192}, {200});
-  for (const Codec codec : {Codec::kVp8, Codec::kH264}) {
-    media::H264RoundTrip h264;
-    media::PlainVp8Encoder vp8;
-    StockPlayer player;
-    ViewCounters counters;
-    std::vector<Bytes> sent;
-    {
-      View view(player, counters, [] {});
-      for (FrameNumber number = 0; number < 8; ++number) {
-        const bool key = number % 2 == 0;
-        ReceivedFrame next = frame(number, key ? std::nullopt : std::optional(number - 1), 1h, codec);
-        next.bytes = codec == Codec::kH264 ? h264.encode(bright, key).value().bytes
-                                           : vp8.encode(bright, key).value().bytes;
-        sent.push_back(next.bytes);
-        view.offer(next);
-        if (!key) view.end_watch();
-      }
-    }
-    ASSERT_EQ(player.levels.size(), 8);
-    for (size_t i = 0; i < 8; ++i) {
-      EXPECT_NEAR(player.levels[i], i < 4 ? 200 : 108, 3) << i;
-      EXPECT_EQ(player.got[i - i % 2] == sent[i - i % 2], i < 4) << i;
-    }
-  }
-}
 
 TEST(View, ACornersVideoThatCannotBeLabelledIsNeverShown) {
   StockPlayer player;

@@ -78,11 +78,12 @@ std::string traces_line(const std::vector<std::filesystem::path>& files) {
   return files.empty() ? "" : fmt::format("traces = [{}]\n", fmt::join(quoted, ", "));
 }
 
-// Real cars' times, as in scenarios/real-street.toml, and their default of frames that may shrink.
+// Real cars' times, as in scenarios/real-street.toml, but frames of a fixed size. Only
+// requests make frames shrink, so a cell too slow for any repair would get the credit for that.
 std::string scenario_for(const Options& options) {
   return fmt::format(
       "duration_s = {}\n"
-      "[video]\ncapture_ms = 8\nencode_ms = 5.5\ndecode_ms = 2.5\nbuilt_in = true\nadaptive = true\n"
+      "[video]\ncapture_ms = 8\nencode_ms = 5.5\ndecode_ms = 2.5\nbuilt_in = true\nadaptive = false\n"
       "[direct]\n{}[cellular]\n{}{}[[convoys]]\ncount = {}\nreceivers = {}\n",
       options.seconds, traces_line(options.radio), traces_line(options.cell),
       options.leg_ms.empty() ? "" : fmt::format("leg_delay_ms = [{}]\n", fmt::join(options.leg_ms, ", ")),

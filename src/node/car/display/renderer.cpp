@@ -24,7 +24,7 @@ void Renderer::decode_pieces(std::span<const ReceivedPiece> pieces, bool encodes
 Result<const media::Picture*> Renderer::render(const ReceivedFrame& frame, media::Overlay overlay) {
   encoder_.set_dimmed(overlay.dimmed);
   overlay.coverage = marking_.of(frame.coverage, frame.deadline);
-  if (frame.codec != Codec::kTiles) return render_plain(frame, overlay);
+  if (frame.codec == Codec::kVp8) return render_plain(frame.bytes, overlay);
   const auto draw = [&](const media::DecodedFrame& decoded) -> const media::Picture* {
     media::draw_overlay(*decoded.picture, overlay);
     return decoded.picture;
@@ -32,10 +32,8 @@ Result<const media::Picture*> Renderer::render(const ReceivedFrame& frame, media
   return tiles_of(frame.stream).decode(frame.number, frame.reference, frame.bytes).map(draw);
 }
 
-Result<const media::Picture*> Renderer::render_plain(const ReceivedFrame& frame,
-                                                     const media::Overlay& overlay) {
-  Result<const media::Picture*> picture =
-      frame.codec == Codec::kH264 ? h264_.decode(frame.bytes) : plain_.decode(frame.bytes);
+Result<const media::Picture*> Renderer::render_plain(ByteView frame, const media::Overlay& overlay) {
+  Result<const media::Picture*> picture = plain_.decode(frame);
   if (!picture || overlay.empty()) return picture;
   canvas_ = **picture;
   media::draw_overlay(canvas_, overlay);
@@ -44,23 +42,20 @@ Result<const media::Picture*> Renderer::render_plain(const ReceivedFrame& frame,
 
 Result<ReceivedFrame> Renderer::encode_again(const ReceivedFrame& frame, const media::Picture& picture,
                                              bool key_wanted) {
-  const bool h264 = frame.codec == Codec::kH264;
-  const auto describe = [&](auto plain) {
+  return encoder_.encode(picture, key_wanted).map([&](media::PlainVp8Frame plain) {
     const FrameNumber before = std::exchange(encoded_last_, frame.number);
     Coverage coverage = frame.coverage;
     coverage.still = false;  // Its label is in the picture by now.
     return ReceivedFrame{.sender = frame.sender,
                          .stream = frame.stream,
-                         .codec = h264 ? Codec::kH264 : Codec::kVp8,
+                         .codec = Codec::kVp8,
                          .number = frame.number,
                          .reference = plain.key ? std::nullopt : std::optional(before),
                          .deadline = frame.deadline,
                          .bytes = std::move(plain.bytes),
                          .coverage = coverage,
                          .annex = frame.annex};
-  };
-  return h264 ? h264_.encode(picture, key_wanted).map(describe)
-              : encoder_.encode(picture, key_wanted).map(describe);
+  });
 }
 
 }  // namespace sidelink::node

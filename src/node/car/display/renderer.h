@@ -1,11 +1,10 @@
-// Turns one watched car's frames into what a screen takes: a picture with its labels, or that
+// Turns one watched car's VP8 frames into what a screen takes: a picture with its labels, or that
 // picture as one ordinary bitstream. It has no thread or clock.
 #pragma once
 
 #include "media/codec/plain_vp8_encoder.h"
 #include "media/codec/tile_decoder.h"
 #include "media/codec/vp8_decoder.h"
-#include "media/decoding/h264_round_trip.h"
 #include "media/display/overlay.h"
 
 namespace sidelink::node {
@@ -28,20 +27,18 @@ class Renderer {
 
   void note_shown(Instant deadline, Instant at) { marking_.note_shown(deadline, at); }
 
-  // The same frame in plain VP8, or in H.264 if it was. It is a key frame, or else refers to the one that
-  // this made before it.
+  // The same frame in plain VP8. It is a key frame, or else refers to the one that this made before it.
   Result<ReceivedFrame> encode_again(const ReceivedFrame& frame, const media::Picture& picture,
                                      bool key_wanted);
 
  private:
   media::TileDecoder& tiles_of(StreamId stream);
-  Result<const media::Picture*> render_plain(const ReceivedFrame& frame, const media::Overlay& overlay);
+  Result<const media::Picture*> render_plain(ByteView frame, const media::Overlay& overlay);
 
   media::CanvasSource canvases_;
   StreamId stream_{};
   media::TileDecoder tiles_;
   media::Vp8Decoder plain_;
-  media::H264RoundTrip h264_;
   media::Picture canvas_;
   media::SteadyMarking marking_;
   media::PlainVp8Encoder encoder_;

@@ -45,7 +45,6 @@ class Screen {
     bool caption = true;        // is drawn into its pictures
     bool pieces = false;        // are given to its decoder
     bool regular_keys = false;  // Its decoder may start at any time, and cannot ask for a key frame.
-    bool dims = true;           // what it decodes itself, when `must_dim` says so
   };
 
   Screen() : Screen(Traits{}) {}  // one that only counts frames

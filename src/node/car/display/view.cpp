@@ -159,12 +159,12 @@ void View::annotate(Notes notes) {
   });
 }
 
-// Plain VP8 and H.264 go to a decoder beyond the screen as they are, unless they must be drawn on. Tiles
-// cannot. Only the view's thread may ask about the first two.
+// Plain VP8 goes to a decoder beyond the screen as it is, unless it needs a caption. Tiles cannot. Only the
+// view's thread may ask about plain VP8.
 bool View::renders(Codec codec) const {
   if (screen_.takes() == Screen::Takes::kPictures) return is_drawable(codec);
   if (screen_.takes() != Screen::Takes::kBitstream) return false;
-  return codec == Codec::kTiles || (redraws_ && (codec == Codec::kVp8 || codec == Codec::kH264)) ||
+  return codec == Codec::kTiles ||
          (codec == Codec::kVp8 && screen_.traits.caption && !notes_.caption.empty());
 }
 
@@ -174,14 +174,12 @@ void View::present(const ReceivedFrame& frame, const Way& way) {
   broken_ = false;
   if (!frame.reference) ++keys_presented_;
   if (display_.tick_before(decode_time_, system_now())) blank();
-  way->dimmed = flashes_.dims(system_now());
-  // A player comes back from a lost view only at a key frame, and our decoder can begin there too.
-  if (!frame.reference) redraws_ = way->dimmed && !screen_.traits.dims;
   // Without its banner it could be taken for the road ahead.
   if (notes_.corner && !renders(frame.codec) && frame.codec != Codec::kGenerated)
     return note_missed(ViewTrouble::kUnlabelled);
   // The screen's decoder then holds something other than the last frame that was encoded again here.
   if (std::exchange(stream_, frame.stream) != frame.stream || !renders(frame.codec)) plain_key_at_ = kLongAgo;
+  way->dimmed = flashes_.dims(system_now());
   screen_.must_dim = way->dimmed && !renders(frame.codec);
   if (!renders(frame.codec)) {
     if (!screen_.decode(frame)) return give_up();
@@ -197,11 +195,11 @@ void View::present(const ReceivedFrame& frame, const Way& way) {
                                .corner = notes_.corner});
   if (!picture) return give_up();
   if (screen_.takes() == Screen::Takes::kPictures) return show_if_in_time(frame, *picture, true, way);
-  present_as_bitstream(frame, **picture, way);
+  present_as_plain_vp8(frame, **picture, way);
 }
 
 // The screen's decoder builds on our frames and not on the sender's, so its key frames are made here.
-void View::present_as_bitstream(const ReceivedFrame& frame, const media::Picture& picture, const Way& way) {
+void View::present_as_plain_vp8(const ReceivedFrame& frame, const media::Picture& picture, const Way& way) {
   const Instant now = system_now();
   if (now > frame.deadline) return note_missed(ViewTrouble::kLate);
   const auto encode = [&](bool key_wanted) {
@@ -211,16 +209,13 @@ void View::present_as_bitstream(const ReceivedFrame& frame, const media::Picture
     if (!plain || !plain->reference) plain_key_at_ = plain ? now : kLongAgo;
     return plain;
   };
-  // H.264 cannot hide a frame, so it has its regular key frames where the sender has them.
-  const bool h264 = frame.codec == Codec::kH264;
-  const Result<ReceivedFrame> plain =
-      encode(plain_key_at_ == kLongAgo || screen_.needs_key || (h264 && !frame.reference));
+  const Result<ReceivedFrame> plain = encode(plain_key_at_ == kLongAgo || screen_.needs_key);
   if (!plain) return note_missed(ViewTrouble::kUndecoded);
   show_if_in_time(*plain, nullptr, true, way);
 
   // A regular key frame repeats the picture that has just gone, and is not shown, so it delays no picture.
   const Duration key_gap = frame.deadline - now > kTimeForKey ? kRegularKeyGap / 2 : kRegularKeyGap;
-  if (h264 || !screen_.traits.regular_keys || now - plain_key_at_ <= key_gap) return;
+  if (!screen_.traits.regular_keys || now - plain_key_at_ <= key_gap) return;
   if (const Result<ReceivedFrame> key = encode(true)) screen_.skip(*key);
 }
 

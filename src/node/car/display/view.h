@@ -113,7 +113,7 @@ class View {
   bool renders(Codec codec) const;
   void gather(ReceivedPiece piece);
   void present(const ReceivedFrame& frame, const Way& way);
-  void present_as_bitstream(const ReceivedFrame& frame, const media::Picture& picture, const Way& way);
+  void present_as_plain_vp8(const ReceivedFrame& frame, const media::Picture& picture, const Way& way);
   void show_if_in_time(const ReceivedFrame& frame, const media::Picture* picture, bool drawn_on,
                        const Way& way);
   Receipt receipt_for(const Way& way);
@@ -141,9 +141,8 @@ class View {
   Instant plain_key_at_ = kLongAgo;  // of the frames encoded again; long ago if the screen needs one
   media::Display display_;
   media::FlashGuard flashes_;
-  bool redraws_ = false;   // until the next key frame, video that would be passed through, so as to dim it
-  bool broken_ = false;    // a frame was not decoded, so only one that stands alone can follow
-  bool dropping_ = false;  // the offering thread's own
+  bool broken_ = false;        // a frame was not decoded, so only one that stands alone can follow
+  bool dropping_ = false;      // the offering thread's own
   uint64_t keys_offered_ = 0;  // likewise
   uint64_t keys_presented_ = 0;
   std::atomic<uint64_t> keys_needed_ = 0;
