@@ -14,12 +14,14 @@ from selenium.webdriver.common.by import By
 # The colour at a point of a view's sky.
 SKY = "return [...document.querySelector(arguments[0]).getContext('2d').getImageData(320, 8, 1, 1).data]"
 
-# Where the buttons are, and how far they reach below the first picture: in calm, and amid faults.
+# The corner is fetched only while it is in sight, and the tables above it grow.
 VIOLET = """
+byId("round").scrollIntoView();
 const pen = document.querySelector("#round canvas").getContext("2d");
 const [red, green, blue] = pen.getImageData(2, 2, 1, 1).data;
 return blue > 2 * green && red > 1.5 * green;
 """
+# Where the buttons are, and how far they reach below the first picture: in calm, and amid faults.
 PLACES = """
 return [[], ["direct link loses 5%", "direct link loses 90%", "handoff", "relay 0 is killed"]].map((news) => {
   showNews(news);
@@ -74,7 +76,6 @@ class DemoTest(DemoRig):
 
         for view in ("camera", "direct", "repaired", "both"):
             until(f"{view} shows the sky", lambda: colour(view)[2] > 150)
-        browser.execute_script("byId('round').scrollIntoView()")
         until("the corner view has its violet border", lambda: browser.execute_script(VIOLET))
         browser.execute_script("scrollTo(0, 0)")
         until("the ledger is shown", lambda: "Car 4" in text("ledger"))
