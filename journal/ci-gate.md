@@ -68,3 +68,17 @@ One more run, made to tell the causes apart, had 7,131 stalls and one frame miss
 
 One violation may be the product's. In the fourth run, relays were still catching up 6 s after the last faults, so no sure bill came in time. It did not recur in that extra run.
 The window for copies now follows the delay, and stalls may close it. That was not traced.
+
+## The next runs
+
+| commit | machine | minutes | what failed |
+| --- | --- | --- | --- |
+| 7a2c95e1 | a cold cache of the linter, and a load of 150 | 35, of which 21 were lint | three simulated tests and six real-time ones. Four of those had not followed the veil, and one was the load |
+| 150014cd | warm and quiet | 15 | one finding of the linter, one simulated test, the plan, the demo's page and `outside.promises` |
+| 6337b9db | warm and quiet | 13 | nothing |
+
+This time `outside.promises` had found a real fault, in [dimming passed-through video](flashes.md#video-that-is-passed-through). It passes without having the machine to itself.
+Nobody had run `make check` whole before a merge, because eight authors shared 32 cores. Most failures were in tests of one area that another's change had reached.
+
+`make ci-full` was begun from cold caches beside that work, and stopped after 32 minutes. It had built for the sanitizers without a warning, and none of the 600 tests that it had run by then had failed.
+It took 12 to 24 cores throughout, and nothing could be merged meanwhile. It needs a machine to itself.
