@@ -80,5 +80,5 @@ The window for copies now follows the delay, and stalls may close it. That was n
 This time `outside.promises` had found a real fault, in [dimming passed-through video](flashes.md#video-that-is-passed-through). It passes without having the machine to itself.
 Nobody had run `make check` whole before a merge, because eight authors shared 32 cores. Most failures were in tests of one area that another's change had reached.
 
-`make ci-full` was begun from cold caches beside that work, and stopped after 32 minutes. It had built for the sanitizers without a warning, and none of the 600 tests that it had run by then had failed.
+`make ci-full` was begun from cold caches beside that work, and stopped after 32 minutes. It had built for the sanitizers without a warning, and about 600 tests had passed. Thirteen long ones had run out of time, at a small share of the cores.
 It took 12 to 24 cores throughout, and nothing could be merged meanwhile. It needs a machine to itself.
