@@ -106,3 +106,77 @@ Urgent views excuse waits, and a place may be kept, as the promise now says. The
 
 Alerts, lesser keys, limits of groups or in money, `plan`, corners and roadside cameras, flashes, wanted time, urgent views, and a relay that sheds real cars were only listed or read.
 A picture's age had only the three cases of `platforms`. The kept cases of cameras, screens, clients, keys, changes and the core were not run, nor anything on several machines or ARM64.
+
+# The second check
+
+Another model that wrote none of the code did it again, after the new designs had landed. It found three ways to a sure bill that was low, all in one change that was an hour old, and pages that never fired. All were mended.
+It found no lost data. The machine's load was 45 to 260 on 32 cores, so a failure of time says little. Builds are named, and "the last build" is under its own heading.
+
+## Wrong answers, now mended
+
+| find | how it was shown | mended in |
+| --- | --- | --- |
+| A relay that had served an ended epoch was cleared if its fellows' lives had counts no higher than the mover saw. But a disk that is put back counts its lives again. | In the model city, a sure bill had 700 of 800 entries. With no restarts before the move, it waited. | 4e4a77ed, which wants equal lives. The scene is `FellowsThatRestarted`. |
+| Three homes moved only with all three seals. So with one down, a city of nine kept a cover of one disk. | epochs-1 lost its verdict. Without its wait for the move, a sure bill had 12,391 of 41,197 bytes on real processes. | 4e4a77ed, which drops that rule. |
+| Under that rule, a third relay that was retired and taken back let three serve an ended epoch. | In the model city, with two disks put back and the current city file. | the same |
+| With the manual's Prometheus config, which scrapes once a minute, no page fired when repairs stopped. | `RepairsCutOff` was pending once and then gone. `RepairsRescueNothing` was never pending, while a Prometheus at 15 s paged after 211 s. The tests scraped more often. | bb016929. At the default pace the two then paged after 150 and 210 s. |
+| After cars had parked and the relay with their goodbyes restarted, `status` exited 1 and said that cellular was cut. | The stream's second relay gets no goodbye, and the first had forgotten its own. | bb016929, on which two such fleets stayed at 0. |
+
+Each of the ledger's three came from reading the change against its own argument. Its seeded test had passed, because it left out the shards that had not moved.
+
+## From the manual alone
+
+**A corner** (54490b61). The manual's recipe works as written. So does an enrolled roadside camera with a real clip, from both ends of its approach, through a turn, while we wait at the line, and when it is killed and started again.
+A crossing car was shown 4.5 s before the corner, and 6 s with a named junction and no altitudes. Nothing was shown for a bridge, a street 22 m to the side, an oncoming car or the camera's own road. Fixes were exact.
+The plan's solid cone read as an arrow that pointed the wrong way, and the view began sooner than the manual said. Those and three small finds went to the author. The library, GStreamer and a frozen roadside camera were not tried.
+
+**An operator's jobs** (three relays and four cars, from just before cb5204e1). A stop took 2.3 s and its end 4.3 s. Under a limit that an operator's key had set, a car stopped at 821 kB of 1 MB, and resumed 8 s after that was raised.
+`plan` and `measure-cell` work as written. Bad limits, requests and options were refused with the cause, and a hostile group's name stayed text on the page and in CSV.
+The console named a cut of cellular, and dropped large datagrams, within a minute. It showed a stopped car at 15% of its limit, from a reading that it kept for six minutes, and gave figures of two ages under one `as_of`. The author mended those and five small ones.
+A shared total was set but not reached. Twins, the token with TLS, and Grafana were not tried.
+
+## Broken in the middle
+
+| what | how | result |
+| --- | --- | --- |
+| Three relays of 0.7.0 are converted (7a2c95e1) | One lagged. Twelve power cuts came in the first second of new starts, and two disks were then lost in turn. | Four bills, a backup and an archive equal 0.7.0's, character for character. |
+| They grow to six | Eight power cuts under load, three of them while shards moved. Then two old disks were lost. | None of 32 sure bills was low. |
+| The timer's first run | It was killed six times, three of them with two relays. | Totals stayed, and the bill equals the 893,590 bytes carried. |
+| The radio's keys (7a2c95e1) | A fleet of 0.7.0 rotated its key, with kills of `rotate`, `apply`, all relays and the cars. | No view was lost while its cars ran, and the public keys went out of use. |
+| AF_XDP on veth links (7a2c95e1) | A kill, a link down, no carrier, a link made anew, new MAC addresses, no route and an MTU of 1,000. | It served again each time. Bills equal the cars' side's counters, but for 360 bytes at the small MTU, where those do not see all fragments. |
+| The console (cb5204e1) | A relay died between pages, two lost their disks, and it was killed itself. | Its bill equals the ledger's, and then is unsure. An old cursor gets 410. |
+| `epochs/load.py`, seed 881 (7a2c95e1) | its own faults | It held at the first try, and billed every byte. |
+| `paths/load.py`, seed 880301 (7a2c95e1) | 208 faults and handoffs | The five promises held, and every byte was billed. **It failed on two resends:** see the first row below. |
+
+## Open, for the bug round
+
+- A sender that reads two requests for a packet in one late turn resends it twice, 0.2 ms apart. The manual allows one for each round trip.
+- A car that was parked through a rotation of the fleet's key, or lost its disk, cannot read the radio. It is ready, logs no cause, and says that its sender offers no video. `credentials.csv` mends it. Every upgraded fleet must rotate once.
+- If the timer's first run is killed inside the period of unused days, later runs close those one by one.
+- Two relays whose logs are damaged send each other 27,000 to 54,000 datagrams a second, and `status` blames the backhaul. 0.7.0 does so too.
+- Entries now stay in the log through a clean stop. A flipped bit there puts every shard in doubt after a restore, where 0.7.0 had folded them and gave a sure bill. So our copy of operator-10 fails, though it gives no wrong answer.
+- `status` exits 0 while repairs rescue nothing.
+- With `datapath = "xdp"`, `workers = 0` is refused without the reason.
+
+## Changed scripts
+
+Nobody else has checked these.
+
+- Each `wire.py` reads version 4. Those of `paths`, `core` and `workers` take the veil's offset from capture stamps, by the rig's own `fleet.key`.
+- `paths` keeps a request that comes before its frame's video, as in the first check.
+- operator-10 flips its bit in the first block, or in the log if there is none, since the table `entries` is now empty.
+
+## Replaced tests and rules
+
+Every change to an existing test or to the checker since d48b8ff1 was read. These are looser, and the rest are as strict or stricter.
+
+| test or rule | what it now allows |
+| --- | --- |
+| `Corners.ACarOnTheCrossStreetIsShown` | A car that reaches the crossing as we do is shown 2.2 s before it, in place of 3. |
+| a wait on a full channel | In a run's last second, fullness a second earlier excuses it. A stream beyond 500 m counts if it is decoded. |
+| `shrunk_without_trouble` | Lasting misses excuse smaller frames, from half the product's own threshold. |
+| the search's 200 seeds | A quarter have limits, whose barred spells are excused. A barred car that was killed has more slack in its counts of frames. |
+| `FullChannel.AStreamAtItsCarsLimit…` | It has an easier scene and may drop 39 frames in eight seeds. The old scene is an expected failure. |
+| `test_alert_rules` | `CarsVanished` may take 7 minutes in place of 5, and `SiteRescuesNothing` 6. |
+
+A generated frame may now be 880 bytes in place of 1,100, by the codec's new measurements. So simulated figures for crowded channels cannot be compared with earlier ones.
