@@ -10,7 +10,7 @@ These are the decisions that stand, at least in part. [Replaced decisions, revie
 - **The job:** [where the time goes](where-the-time-goes.md); [the number that matters](main-job.md); [the sender decides](sender-authority.md); [the fewest frames that could be missed](roofline.md).
 - **Finding a loss:** [loss detection](loss-detection.md); [when to ask](when-to-ask.md); [one resend for each request](one-resend.md); [one scheduler for both paths](both-paths.md); [airtime](airtime.md).
 - **Buying a repair:** [which frames](pricing.md); [the price](market.md); [small frames](small-frames.md); [one price for both](one-price.md); [the price in a burst](freezes.md); [learning from repairs](journeys.md); [a least rate](simple-sender.md); [narrow streams](narrow-rescues.md); [smaller while it pays](smaller-while-it-pays.md).
-- **The path:** [two relays for each receiver](two-relays.md), in place of [one for each stream](repair-path.md); [rationed tries](rationed-tries.md); [failovers at the least rate](thin-failovers.md); [no second modem](two-modems.md); [rounds](rounds.md); [a crowded cell](overload.md); [each cell apart](cells-apart.md); [modems that sleep](sleeping-modems.md).
+- **The path:** [two relays for each receiver](two-relays.md), in place of [one for each stream](repair-path.md); [rationed tries](rationed-tries.md); [failovers at the least rate](thin-failovers.md); [a state for each relay](relay-states.md); [no second modem](two-modems.md); [rounds](rounds.md); [a crowded cell](overload.md); [each cell apart](cells-apart.md); [modems that sleep](sleeping-modems.md).
 - **The channel:** [taking turns](taking-turns.md); [a busy street](busy-street.md); [a fair queue](fair-queue.md); [whole claims](queue-of-claims.md); [short streams](short-streams.md); [joining](joining-step-by-step.md); [measured rates](measured-rates.md); [a radio with slots](nr-v2x.md); [true frames](true-frames.md); [a full channel](full-channel.md); [complaints](complaints.md); [colliding reservations](colliding-reservations.md); [judging a full channel](judging-a-full-channel.md).
 - **Clocks:** [a shared clock](shared-clock.md); [a clock that nothing adjusts](slewed-clocks.md).
 
@@ -20,7 +20,7 @@ These are the decisions that stand, at least in part. [Replaced decisions, revie
 - **Replication:** [our own and not a store](ledger-replication.md); [who speaks for a site](ledger-incarnations.md); [sites and shards](ledger-sites.md); [epochs and healing](ledger-epochs.md); [founders](ledger-founders.md); [metros](metros.md); [old relays and new disks](old-relays-and-new-disks.md); [failed syncs](failed-syncs.md); [ended epochs](ledger-ended-epochs.md); [three homes and missed ends](three-homes-and-missed-ends.md); [the fleet's mark](fleet-mark.md); [one verdict](one-verdict.md).
 - **Lost disks:** [past the cover](recovery-past-the-cover.md); [no clock dates a loss](losses-without-clocks.md); [stamps](ledger-stamps.md).
 - **The store:** [a log inside SQLite](ledger-store.md); [live entries](live-entries.md); [sorted runs](sorted-runs.md); [damage and full disks](ledger-format-2.md); [keeping every leg](ledger-every-leg.md).
-- **Bills:** [closing a day](ledger-closing.md); [large bills](streaming-bills.md); [carriers' files](operators-files.md); [rows that are no records](rows-that-are-no-records.md).
+- **Bills:** [closing a day](ledger-closing.md); [a closed day as a file](day-files.md), which is not built; [large bills](streaming-bills.md); [carriers' files](operators-files.md); [rows that are no records](rows-that-are-no-records.md).
 
 ## Security
 
@@ -37,7 +37,7 @@ These are the decisions that stand, at least in part. [Replaced decisions, revie
 - **The codec:** [which codec](codec.md); [our own VP8](own-vp8.md); [a tile format of our own](own-format.md); [levels all at once](levels-at-once.md); [a step for each row](row-pace.md); [small things stay in sight](small-things.md); [tiles](tiles.md); [pieces](pieces.md); [small frames show the whole road](graded-pictures.md); [a car's own codec](own-codec.md).
 - **Displays:** [the display checks last](display-checks-last.md); [a screen that does not flash](flashes.md); [from sensor to screen](sensor-to-screen.md); [what a viewer can know](viewers-evidence.md); [video that nothing would label](unlabelled-video.md); [the player asks the time](player-asks-the-time.md); [the driver's record](driver-record.md).
 - **In the car:** [GStreamer's elements](gstreamer-elements.md); [one owner of a picture's age](one-age.md); [time without a view](time-of-a-view.md); [what an overlay needs](frame-annex.md).
-- **The car ahead:** [which car](car-ahead.md); [when to believe it](car-ahead-believed.md); [GNSS time](gnss-time.md); [blind corners](blind-corners.md).
+- **The car ahead:** [which car](car-ahead.md); [when to believe it](car-ahead-believed.md); [GNSS time](gnss-time.md); [blind corners](blind-corners.md); [dead ends and ordinary fixes](dead-ends.md); [corners in the lab](corners-in-the-lab.md).
 
 ## Processes
 

@@ -74,7 +74,9 @@ class DemoTest(DemoRig):
 
         for view in ("camera", "direct", "repaired", "both"):
             until(f"{view} shows the sky", lambda: colour(view)[2] > 150)
+        browser.execute_script("byId('round').scrollIntoView()")
         until("the corner view has its violet border", lambda: browser.execute_script(VIOLET))
+        browser.execute_script("scrollTo(0, 0)")
         until("the ledger is shown", lambda: "Car 4" in text("ledger"))
         for width in self.widths():
             calm, troubled = browser.execute_script(PLACES)
@@ -84,7 +86,8 @@ class DemoTest(DemoRig):
 
         browser.find_element(By.ID, "handoff").click()
         until("the convoy is at site 2", lambda: "Relay 2\nthe convoy's site" in text("relays"))
-        until("its cars have followed", lambda: self.figures()["relays"][2]["cars"] == 8)
+        # Of the eleven, only the car that is parked near the corner is in no stream.
+        until("its cars have followed", lambda: self.figures()["relays"][2]["cars"] == 10)
         browser.find_element(By.ID, "kill").click()
         until("the relay is down", lambda: "the convoy's site\n● down" in text("relays").replace(" ●", "\n●"))
         browser.find_element(By.ID, "burst").click()
