@@ -110,7 +110,7 @@ A picture's age had only the three cases of `platforms`. The kept cases of camer
 # The second check
 
 Another model that wrote none of the code did it again, after the new designs had landed. It found three ways to a sure bill that was low, all in one change that was an hour old, and pages that never fired. All were mended.
-It found no lost data. The machine's load was 45 to 260 on 32 cores, so a failure of time says little. Builds are named, and "the last build" is under its own heading.
+It found no lost data. The machine's load was 45 to 260 on 32 cores, so a failure of time says little. Each run names its build.
 
 ## Wrong answers, now mended
 
@@ -148,6 +148,14 @@ A shared total was set but not reached. Twins, the token with TLS, and Grafana w
 | `epochs/load.py`, seed 881 (7a2c95e1) | its own faults | It held at the first try, and billed every byte. |
 | `paths/load.py`, seed 880301 (7a2c95e1) | 208 faults and handoffs | The five promises held, and every byte was billed. **It failed on two resends:** see the first row below. |
 
+## The kept cases under overload
+
+On 54490b61, 69 of 73 held, of `epochs`, `shards`, `closing`, `ledger`, `platforms`, `operator` and `tools`. Of the rest, epochs-1 and operator-10 are told of here. platforms-5 lacked a program, and held on 7a2c95e1.
+shards-3 held in two tries, and had no verdict in its third.
+
+On 7a2c95e1, 92 of 105 held, of `keys`, `changes`, `fleet`, `suspects`, `specs`, `counts`, `paths`, `core`, `blanks` and part of `crowd`.
+keys-10, changes-13, changes-22 and suspects-19 failed at a load near 200. changes-22 then held in eight more runs, and its failure is not traced. Nine had no verdict, since their scenes did not come about.
+
 ## Open, for the bug round
 
 - A sender that reads two requests for a packet in one late turn resends it twice, 0.2 ms apart. The manual allows one for each round trip.
@@ -172,11 +180,10 @@ Every change to an existing test or to the checker since d48b8ff1 was read. Thes
 
 | test or rule | what it now allows |
 | --- | --- |
-| `Corners.ACarOnTheCrossStreetIsShown` | A car that reaches the crossing as we do is shown 2.2 s before it, in place of 3. |
+| `Corners.ACarOnTheCrossStreetIsShown` | A car that reaches the crossing as we do is shown 2.2 s before it, in place of 3. After this review, the 3 s are an expected failure. |
 | a wait on a full channel | In a run's last second, fullness a second earlier excuses it. A stream beyond 500 m counts if it is decoded. |
-| `shrunk_without_trouble` | Lasting misses excuse smaller frames, from half the product's own threshold. |
+| `shrunk_without_trouble` | Lasting misses excuse smaller frames, from a share of 1.5%, where the product aims at 4%. |
 | the search's 200 seeds | A quarter have limits, whose barred spells are excused. A barred car that was killed has more slack in its counts of frames. |
 | `FullChannel.AStreamAtItsCarsLimit…` | It has an easier scene and may drop 39 frames in eight seeds. The old scene is an expected failure. |
-| `test_alert_rules` | `CarsVanished` may take 7 minutes in place of 5, and `SiteRescuesNothing` 6. |
 
-A generated frame may now be 880 bytes in place of 1,100, by the codec's new measurements. So simulated figures for crowded channels cannot be compared with earlier ones.
+Two bounds of `test_alert_rules` had been eased without a word, and are as before since 08faf439. A generated frame may now be 880 bytes in place of 1,100, by the codec's new measurements. So simulated figures for crowded channels cannot be compared with earlier ones.
