@@ -109,8 +109,8 @@ A picture's age had only the three cases of `platforms`. The kept cases of camer
 
 # The second check
 
-Another model that wrote none of the code did it again, after the new designs had landed. It found three ways to a sure bill that was low, all in one change that was an hour old, and pages that never fired. All were mended.
-It found no lost data. The machine's load was 45 to 260 on 32 cores, so a failure of time says little. Each run names its build.
+Another model that wrote none of the code did it again, after the new designs had landed. It found three ways to a sure bill that was low, all in one change that was an hour old, and pages that never fired. Those were mended.
+One wrong answer of the library is still open, and is told under [the last build](#the-last-build). It found no lost data. The machine's load was 45 to 260 on 32 cores, so a failure of time says little. Each run names its build.
 
 ## Wrong answers, now mended
 
@@ -156,10 +156,35 @@ shards-3 held in two tries, and had no verdict in its third.
 On 7a2c95e1, 92 of 105 held, of `keys`, `changes`, `fleet`, `suspects`, `specs`, `counts`, `paths`, `core`, `blanks` and part of `crowd`.
 keys-10, changes-13, changes-22 and suspects-19 failed at a load near 200. changes-22 then held in eight more runs, and its failure is not traced. Nine had no verdict, since their scenes did not come about.
 
+## The last build
+
+These runs are of **6337b9db**, after the last fix, at a load of 20 to 80.
+
+| what | result |
+| --- | --- |
+| `paths/load.py`, seed 880302 | It held through 189 faults and handoffs. Every byte was billed, and the longest wait for a path was 0.94 s. |
+| `paths/load.py`, seed 880303, harsh | It held through 189. The bill lacked 0.03% of the bytes, and the longest wait was 1.06 s. |
+| `epochs/load.py`, seed 881 | It held, with 77 sure bills, and billed every byte. |
+| The conversion, growth and timer above, with another seed | They held, and the bill equals the 988,990 bytes carried. |
+| 246 of the 321 kept cases | 238 held. Among them are epochs-1 as it is written, shards-3, and the four that had failed under overload. |
+
+The other eight are these.
+
+| case | what happens |
+| --- | --- |
+| clients-9 | **It is a new wrong answer.** `SidelinkAdvice.safe` named a frame that the viewer never got, 1 to 6 times in 2,950, in all four runs and in the control. The library from before the new designs passed three of three. By the code, a crowded channel's presumed frames now count as decoded, which costs frames and tears none. No page says so. |
+| platforms-5 | **It fails, also on quiet cores.** Under a quota of one core, bills cut rescues from 100% to 83 to 85% in three runs, where 90% are wanted. The control holds. 7a2c95e1 held once and failed once. |
+| clients-4 | The script tells `VIEW LOST` by a dark luma, and the changelog has made it lighter. No old road stayed. It needs a copy that goes by colour. |
+| clients-5, two scripts | They had too few pictures for a verdict, and the one that was tried on quiet cores too. This is not traced. |
+| K4, J35, workers-8 | The first two fail, as known. The third, which is a known failure too, had no verdict. |
+
+Another 58 held only on the earlier builds, and were not run again. These 17 have held on no build of this check: operator-10 and 14, crowd-9 to 13, K14, K15, fleet-5, specs-4 and 5, tools-3, 6 and 12, changes-12 and suspects-7.
+Only operator-10 failed. The rest were not run, or had no verdict. Nothing ran on several machines or on ARM64.
+
 ## Open, for the bug round
 
 - A sender that reads two requests for a packet in one late turn resends it twice, 0.2 ms apart. The manual allows one for each round trip.
-- A car that was parked through a rotation of the fleet's key, or lost its disk, cannot read the radio. It is ready, logs no cause, and says that its sender offers no video. `credentials.csv` mends it. Every upgraded fleet must rotate once.
+- A car that was parked through a rotation of the fleet's key, or lost its disk, cannot read the radio. It still says that it is ready. Its reason blamed only the sender, and now names `credentials.csv` too, which mends it. Every upgraded fleet must rotate once.
 - If the timer's first run is killed inside the period of unused days, later runs close those one by one.
 - Two relays whose logs are damaged send each other 27,000 to 54,000 datagrams a second, and `status` blames the backhaul. 0.7.0 does so too.
 - Entries now stay in the log through a clean stop. A flipped bit there puts every shard in doubt after a restore, where 0.7.0 had folded them and gave a sure bill. So our copy of operator-10 fails, though it gives no wrong answer.
@@ -172,6 +197,7 @@ Nobody else has checked these.
 
 - Each `wire.py` reads version 4. Those of `paths`, `core` and `workers` take the veil's offset from capture stamps, by the rig's own `fleet.key`.
 - `paths` keeps a request that comes before its frame's video, as in the first check.
+- `workers` gives the generator `--rounds-per-s` in place of `--heartbeats-per-s`, with the same figure.
 - operator-10 flips its bit in the first block, or in the log if there is none, since the table `entries` is now empty.
 
 ## Replaced tests and rules
