@@ -1,5 +1,7 @@
 #include "ledger/memory/memory_store.h"
 
+#include "ledger/query/day_lines.h"
+
 namespace sidelink::ledger {
 namespace {
 
@@ -138,6 +140,38 @@ Result<std::vector<RowKey>> MemoryStore::days(const KeyRange& range) const {
     keys.push_back(it->first);
   }
   return keys;
+}
+
+ClosedDays MemoryStore::closed_days(Shard shard) const {
+  return ClosedDays(page_of({ballots_of(shard), Level::kEntry, SIZE_MAX}).rows);
+}
+
+Result<DayFile> MemoryStore::pack(Shard shard, const Proposal& statement) const {
+  std::vector<Row> rows;
+  for (const KeyRange& range : packed_ranges(shard, statement.day)) {
+    visit_range(disk_, range, [&](const Row& row) {
+      if (to_entry_key(row.key).stream == statement.id()) rows.push_back(row);
+      return true;
+    });
+  }
+  if (rows.empty() || !is_whole(statement, rows)) return RowSource::day_file(shard, statement.id());
+  return DayFile::of(pack_day(shard, statement.id(), rows));
+}
+
+Result<std::vector<DayLabel>> MemoryStore::day_files(Shard shard, Day first, Day last) const {
+  std::vector<DayLabel> labels;
+  for (const Proposal& each : closed_days(shard).decided(first, last)) {
+    if (const Result<DayFile> file = pack(shard, each)) labels.push_back(file->label());
+  }
+  std::ranges::sort(labels, {}, &DayLabel::statement);
+  return labels;
+}
+
+Result<DayFile> MemoryStore::day_file(Shard shard, StreamId statement) const {
+  for (const Proposal& each : closed_days(shard).decided(day_of(statement), day_of(statement))) {
+    if (each.id() == statement) return pack(shard, each);
+  }
+  return RowSource::day_file(shard, statement);
 }
 
 }  // namespace sidelink::ledger

@@ -44,6 +44,9 @@ class MemoryStore final : public Store {
   uint64_t commits() const override { return disk_.commits; }
   Result<> scan(std::span<const KeyRange> ranges, const RowVisitor& visit) const override;
   Result<std::vector<RowKey>> days(const KeyRange& range) const override;
+  // It keeps only rows, and packs a file when it is asked for one.
+  Result<std::vector<DayLabel>> day_files(Shard shard, Day first, Day last) const override;
+  Result<DayFile> day_file(Shard shard, StreamId statement) const override;
   std::vector<Row> changing(const KeyRange& range) const override {
     return live_->changed_within(kChangingFor, range);
   }
@@ -55,6 +58,8 @@ class MemoryStore final : public Store {
   };
 
   StoreOutcome perform(const StoreJob& job);
+  ClosedDays closed_days(Shard shard) const;
+  Result<DayFile> pack(Shard shard, const Proposal& statement) const;
   Page page_of(const Listing& listing) const;
   Page list(const Listing& listing) const;  // with what the sweeper says of it
 

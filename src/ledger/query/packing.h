@@ -7,9 +7,6 @@
 
 namespace sidelink::ledger {
 
-inline constexpr std::array kPackedSections{Section::kStatements, Section::kOldDetails, Section::kDetails,
-                                            Section::kLegs};
-
 // The adjustments that are due, and what the statement that bills them keeps so that they are never due
 // again.
 struct Adjustments {

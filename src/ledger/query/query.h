@@ -109,9 +109,6 @@ inline Question addressed(const Epoch& epoch, Question question) {
   return question;
 }
 
-// About the most lines that a row can make. Manifests store such weights, so the rule cannot change.
-inline uint64_t weight_of(const Row& row) { return 1 + row.payload.size() / 16; }
-
 struct Answer {
   struct CarDay {
     Summary summary;

@@ -23,7 +23,8 @@ std::optional<Manifest> manifest_of(Ballot statement, std::span<const Row> ballo
                          in.remaining() > 0 ? in.get<uint64_t>() : 0};
     const Manifest known = manifest.value_or(found);
     manifest = {std::max(known.weight, found.weight), std::min(known.made, found.made),
-                std::max(known.basis, found.basis)};
+                std::max(known.basis, found.basis),
+                in.remaining() > 0 ? in.get_array<sizeof(wire::Digest)>() : known.hash};
   }
   return manifest;
 }
@@ -71,6 +72,7 @@ Row ballot_row(Shard shard, Ballot ballot, CloseStage stage, const Proposal& pro
     out.put(proposal.manifest->weight);
     out.put(~static_cast<uint64_t>(proposal.manifest->made.time_since_epoch().count()));
     out.put(proposal.manifest->basis);
+    if (proposal.manifest->hash) out.put_bytes(*proposal.manifest->hash);
   }
   return row;
 }

@@ -15,6 +15,7 @@
 
 #include "base/calendar.h"
 #include "ledger/rows/row.h"
+#include "wire/keys.h"
 
 namespace sidelink::ledger {
 
@@ -38,6 +39,8 @@ struct Manifest {
   uint64_t weight = 0;  // of the statement's lines and late entries; see manifests.h
   WallTime made{};
   uint64_t basis = 0;  // see ClosedDays::basis(). Restoring an earlier release's statement gives it none
+  // Of the statement's file; see day_file.h. Releases up to 0.7.0 wrote none.
+  std::optional<wire::Digest> hash{};
 
   friend bool operator==(const Manifest&, const Manifest&) = default;
 };

@@ -7,6 +7,18 @@ Result<std::vector<Summary>> RowSource::cars(std::span<const KeyRange> ranges) c
   return scan(ranges, [&](const Row& row) { page.add(row); }).map([&] { return page.take().summaries; });
 }
 
+Result<DayFile> RowSource::day_file(Shard /*shard*/, StreamId statement) const {
+  return fail("it has no file of {}", to_string(day_of(statement)));
+}
+
+Result<> Store::save_day(Bytes file) {
+  return DayFile::of(std::move(file)).and_then([&](const DayFile& opened) {
+    return opened.check().and_then([&] { return opened.rows(); }).and_then([&](std::vector<Row> rows) {
+      return save(std::move(rows));
+    });
+  });
+}
+
 bool PageBuilder::add(const Row& row) {
   if (listing_.level != Level::kEntry) return add(Summary{row.key, digest(row)});
   constexpr size_t kEntryBytesUsual = 14;

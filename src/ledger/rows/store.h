@@ -10,7 +10,7 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "ledger/homes/membership.h"
-#include "ledger/rows/closed_days.h"
+#include "ledger/rows/day_file.h"
 
 namespace sidelink::ledger {
 
@@ -83,6 +83,12 @@ class RowSource {
   virtual Result<std::vector<Summary>> cars(std::span<const KeyRange> ranges) const;
   // Entries that have just changed, in key order. It is only a hint: any others would give the same bills.
   virtual std::vector<Row> changing(const KeyRange& /*range*/) const { return {}; }
+
+  // The statements of those days that it has as files, ascending. Their rows are among those above.
+  virtual Result<std::vector<DayLabel>> day_files(Shard /*shard*/, Day /*first*/, Day /*last*/) const {
+    return std::vector<DayLabel>();
+  }
+  virtual Result<DayFile> day_file(Shard shard, StreamId statement) const;
 };
 
 class Store : public RowSource {
@@ -96,6 +102,8 @@ class Store : public RowSource {
   // Merges rows and syncs them, apart from the order of jobs. It blocks, and it is for queries: any thread
   // may call it.
   virtual Result<> save(std::vector<Row> rows) = 0;
+  // The same for the rows of a day's file, which it checks first.
+  virtual Result<> save_day(Bytes file);
 
   // As it was when the file was last opened. It is empty while there is none to use.
   virtual Membership membership() const = 0;

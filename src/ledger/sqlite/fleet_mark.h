@@ -4,12 +4,10 @@
 #include <filesystem>
 #include <optional>
 
+#include "ledger/rows/day_file.h"
 #include "wire/city.h"
 
 namespace sidelink::ledger {
-
-// The fleet's first key, which its city file names through every rotation. Formats up to 6 have none.
-using FleetMark = std::optional<wire::PublicKey>;
 
 inline bool are_of_two_fleets(const FleetMark& one, const FleetMark& other) {
   return one && other && one != other;
