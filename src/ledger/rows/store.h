@@ -54,6 +54,7 @@ struct StoreJob {
   Membership membership;
   std::vector<Row> outbox;
   std::optional<uint64_t> generation{};  // if given, a membership is not written to a later one's file
+  std::optional<DayFile> day{};          // only within a store that keeps files: one to take in
 };
 
 struct StoreOutcome {
@@ -89,6 +90,8 @@ class RowSource {
     return std::vector<DayLabel>();
   }
   virtual Result<DayFile> day_file(Shard shard, StreamId statement) const;
+  // For a reader that has met an error in that file.
+  virtual void doubt_day_file(Shard /*shard*/, StreamId /*statement*/) const {}
 };
 
 class Store : public RowSource {

@@ -17,6 +17,9 @@ auto on_file(const std::filesystem::path& path, Work work) -> decltype(work()) {
 
 inline void scrub_all(LedgerFile& file) {
   for (std::optional<RowKey> next = RowKey{}; next;) next = file.scrub(*next, SIZE_MAX);
+  for (size_t shard = 0; shard < kShards; ++shard) {
+    for (const DayLabel& label : file.files().labels(shard)) file.files().check(label);
+  }
 }
 
 class Backup final : public RowSource {

@@ -1,5 +1,7 @@
 #include "ledger/sqlite/ledger_file.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <set>
 
@@ -11,6 +13,29 @@ namespace {
 // The rows of the table `membership`.
 enum RecordId : uint8_t { kSites, kDetails, kDiskRecord, kCommits, kPeriod, kMoves = 6, kFleet, kDoubt };
 
+constexpr size_t kFiledRowsAtOnce = 128;
+
+// Visits the rows that `each` gives, with `others` merged in. It uses those up, as far as the range goes.
+bool each_merged(const KeyRange& range, std::span<const Row>& others, const auto& each,
+                 const RowTable::Visitor& visit) {
+  bool going = true;
+  const auto visit_others = [&](const auto& is_due) {
+    for (; going && !others.empty() && is_due(others.front().key); others = others.subspan(1)) {
+      if (Row row = others.front(); range.holds(row.key)) going = visit(row);
+    }
+  };
+  each(range, [&](Row& row) {
+    visit_others([&](const RowKey& key) { return key < row.key; });
+    if (!others.empty() && others.front().key == row.key) {
+      merge(row, others.front());
+      others = others.subspan(1);
+    }
+    return going = going && visit(row);
+  });
+  visit_others([&](const RowKey& key) { return !(range.last < key); });
+  return going;
+}
+
 }  // namespace
 
 LedgerFile::LedgerFile(const std::filesystem::path& path, Database::Access access, const std::string& vfs,
@@ -19,6 +44,7 @@ LedgerFile::LedgerFile(const std::filesystem::path& path, Database::Access acces
       version_found_(open_schema(database_, access)),
       entries_(database_),
       closed_(database_, RowTable::Holds::kClosedDays),
+      files_(database_, path),
       append_log_(database_, "INSERT INTO log VALUES (?, ?, ?)"),
       drop_log_(database_, "DELETE FROM log WHERE id < ?"),
       read_record_(database_, "SELECT * FROM membership WHERE id = ?"),
@@ -43,42 +69,134 @@ void LedgerFile::each_part(const KeyRange& range,
 }
 
 void LedgerFile::each_row(const KeyRange& range, const RowTable::Visitor& visit) {
-  each_part(range, [&](RowTable& table, const KeyRange& part) { return table.each_row(part, visit); });
+  each_part(range, [&](RowTable& table, const KeyRange& part) {
+    return &table == &closed_ ? each_closed_row(part, visit) : table.each_row(part, visit);
+  });
 }
 
-void LedgerFile::each_run(std::span<const Row> rows, void (RowTable::*change)(std::span<const Row>)) {
+bool LedgerFile::each_closed_row(KeyRange range, const RowTable::Visitor& visit) {
+  const auto in_table = [&](const KeyRange& part, const auto& each) { closed_.each_row(part, each); };
+  for (;;) {
+    const std::vector<Row> filed = files_.rows(range, kFiledRowsAtOnce);
+    const KeyRange part{range.first, filed.size() < kFiledRowsAtOnce ? range.last : filed.back().key};
+    if (std::span<const Row> others = filed; !each_merged(part, others, in_table, visit)) return false;
+    if (part.last == range.last) return true;
+    range.first = key_after(part.last, Level::kEntry).value();
+  }
+}
+
+void LedgerFile::each_run(std::span<const Row> rows,
+                          const std::function<void(RowTable&, std::span<const Row>, bool)>& change) {
   while (!rows.empty()) {
     const Section section = rows.front().key.section();
     const size_t count =
         std::ranges::find_if(rows, [&](const Row& row) { return row.key.section() != section; }) -
         rows.begin();
-    std::invoke(change, section == Section::kEntries ? static_cast<RowTable&>(entries_) : closed_,
-                rows.first(count));
+    change(section == Section::kEntries ? static_cast<RowTable&>(entries_) : closed_, rows.first(count),
+           is_packed(section));
     rows = rows.subspan(count);
   }
 }
 
-void LedgerFile::merge(std::span<const Row> rows) { each_run(rows, &RowTable::merge); }
-void LedgerFile::erase(std::span<const Row> rows) { each_run(rows, &RowTable::erase); }
+// A row is never in both the table and a file, where its two digests would cancel.
+void LedgerFile::merge(std::span<const Row> rows) {
+  each_run(rows, [&](RowTable& table, std::span<const Row> run, bool packed) {
+    if (!packed) return table.merge(run);
+    std::vector<Row> lacking(run.begin(), run.end());
+    files_.drop_held(lacking);
+    table.merge(lacking);
+  });
+}
+
+void LedgerFile::erase(std::span<const Row> rows) {
+  each_run(rows, [&](RowTable& table, std::span<const Row> run, bool packed) {
+    table.erase(run);
+    if (!packed) return;
+    for_each_branch(run, Level::kStream, [&](std::span<const Row> record) {
+      files_.remove(record.front().key.shard(), to_entry_key(record.front().key).stream);
+    });
+  });
+}
+
+std::vector<Row> LedgerFile::unfiled_rows(Shard shard, StreamId statement) {
+  std::vector<Row> rows;
+  for (const KeyRange& range : packed_ranges(shard, day_of(statement))) {
+    closed_.each_row(range, [&](Row& row) {
+      if (to_entry_key(row.key).stream == statement) rows.push_back(std::move(row));
+      return true;
+    });
+  }
+  return rows;
+}
+
+// Whatever else there is of the statement stays, in the table.
+void LedgerFile::adopt(const DayFile& file, bool just_written) {
+  const DayLabel& label = file.label();
+  std::vector<Row> others = unfiled_rows(label.shard, label.statement);
+  closed_.erase(others);
+  if (const std::optional<DayLabel> held = files_.find(label.shard, label.statement); held && held != label) {
+    for (const KeyRange& range : packed_ranges(label.shard, label.day()))
+      std::ranges::move(files_.rows(range, SIZE_MAX), std::back_inserter(others));
+    normalize(others);
+  }
+  files_.add(file, just_written);
+  merge(others);
+}
+
+bool LedgerFile::give_up_files(const DayLabel& damaged) {
+  Transaction transaction(database_);
+  Membership known = membership();
+  for (size_t shard = 0; shard < kShards; ++shard) {
+    std::vector<DayLabel> lost = files_.labels(shard);
+    std::erase_if(lost, [&](const DayLabel& label) {
+      std::error_code ignored;
+      return label != damaged && std::filesystem::exists(files_.folder().path_of(label), ignored);
+    });
+    if (lost.empty()) continue;
+    const std::vector<Proposal> decided = closed_days(shard).decided();
+    for (const DayLabel& label : lost) {
+      const auto statement = std::ranges::find(decided, label.statement, &Proposal::id);
+      if (statement != decided.end() && !statement->manifest) return false;
+      files_.remove(shard, label.statement);
+    }
+    known.record.held.reset(shard);
+  }
+  set_membership(known);
+  transaction.commit();
+  return true;
+}
+
+ClosedDays LedgerFile::closed_days(Shard shard) {
+  return ClosedDays(list({ballots_of(shard), Level::kEntry, SIZE_MAX}).rows);
+}
+
+std::vector<Proposal> LedgerFile::unfiled_statements(Shard shard) {
+  const Transaction snapshot(database_);
+  std::set<Day> days;
+  for (const Section section : kPackedSections) {
+    closed_.each_digest(branch(car_day_key(shard, section, {}), Level::kSection), Level::kDay,
+                        [&](const Summary& day) {
+                          days.insert(day.key.day());
+                          return true;
+                        });
+  }
+  if (days.empty()) return {};
+  std::vector<Proposal> decided = closed_days(shard).decided();
+  std::erase_if(decided, [&](const Proposal& each) {
+    const auto has_none = [&](const KeyRange& range) {
+      return closed_.each_row(range,
+                              [&](const Row& row) { return to_entry_key(row.key).stream != each.id(); });
+    };
+    return !days.contains(each.day) || std::ranges::all_of(packed_ranges(shard, each.day), has_none);
+  });
+  return decided;
+}
 
 // It uses `unfolded` up.
 void LedgerFile::each_row(const KeyRange& range, std::span<const Row>& unfolded,
                           const RowTable::Visitor& visit) {
-  bool going = true;
-  const auto visit_unfolded = [&](const auto& is_due) {
-    for (; going && !unfolded.empty() && is_due(unfolded.front().key); unfolded = unfolded.subspan(1)) {
-      if (Row row = unfolded.front(); range.holds(row.key)) going = visit(row);
-    }
-  };
-  each_row(range, [&](Row& row) {
-    visit_unfolded([&](const RowKey& key) { return key < row.key; });
-    if (!unfolded.empty() && unfolded.front().key == row.key) {
-      ledger::merge(row, unfolded.front());
-      unfolded = unfolded.subspan(1);
-    }
-    return going = going && visit(row);
-  });
-  visit_unfolded([&](const RowKey& key) { return !(range.last < key); });
+  each_merged(
+      range, unfolded, [&](const KeyRange& all, const auto& each) { each_row(all, each); }, visit);
 }
 
 Page LedgerFile::list(const Listing& listing, const LiveRows::Growth& unfolded) {
@@ -89,17 +207,25 @@ Page LedgerFile::list(const Listing& listing, const LiveRows::Growth& unfolded) 
     return page.take();
   }
   bool going = true;
-  auto car = unfolded.cars.begin();
-  const auto add_cars_before = [&](const RowKey& end) {
-    for (; going && car != unfolded.cars.end() && car->key < end; ++car) going = page.add(*car);
+  std::span<const Summary> cars = unfolded.cars;
+  const auto add_before = [&](std::span<const Summary>& others, const RowKey& end) {
+    for (; going && !others.empty() && others.front().key < end; others = others.subspan(1))
+      going = page.add(others.front());
   };
   each_part(listing.range, [&](RowTable& table, const KeyRange& part) {
-    return table.each_digest(part, listing.level, [&](const Summary& summary) {
-      add_cars_before(summary.key);
+    const bool closed = &table == &closed_;
+    if (closed) add_before(cars, part.first);
+    const std::vector<Summary> filed =
+        closed && going ? files_.digests({part, listing.level, listing.limit}) : std::vector<Summary>();
+    std::span<const Summary> others = filed;
+    table.each_digest(part, listing.level, [&](const Summary& summary) {
+      add_before(closed ? others : cars, summary.key);
       return going = going && page.add(summary);
     });
+    add_before(others, all_keys().last);
+    return going;
   });
-  add_cars_before(all_keys().last);
+  add_before(cars, all_keys().last);
   return page.take();
 }
 
@@ -168,6 +294,7 @@ void LedgerFile::check_day(const RowKey& key) {
 
 std::optional<RowKey> LedgerFile::scrub(const RowKey& first, size_t rows) {
   constexpr size_t kCarDaysAtOnce = 256;
+  const absl::Cleanup show_files = [this, was = std::exchange(files_.hidden, true)] { files_.hidden = was; };
   const Page cars = list({{first, shard_range(kShards - 1).last}, Level::kCar, kCarDaysAtOnce});
   if (cars.summaries.empty()) return std::nullopt;
   size_t read = 0;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ledger/rows/live_rows.h"
+#include "ledger/sqlite/day_table.h"
 #include "ledger/sqlite/entry_table.h"
 #include "ledger/sqlite/fleet_mark.h"
 #include "ledger/sqlite/log.h"
@@ -31,7 +32,17 @@ class LedgerFile {
   void merge(std::span<const Row> rows);
   EntryTable& entries() { return entries_; }
   void merge_some_runs();
-  // Takes out, of these rows in key order, those that have not grown since they were read.
+  // The same for the rows of a file that has been checked. It is copied into days/ unless a sound copy is
+  // there. One that the caller has just written or synced there is not read again.
+  void adopt(const DayFile& file, bool just_written = false);
+  // Gives up that file and any that are missing, and records that their shards must catch up again. It does
+  // nothing, and gives false, if the loss of one might not show in a bill.
+  bool give_up_files(const DayLabel& damaged);
+  DayTable& files() { return files_; }
+  // The decided statements of which some rows are in no file.
+  std::vector<Proposal> unfiled_statements(Shard shard);
+  // Takes out, of these rows in key order, those that have not grown since they were read. One that is in a
+  // day's file takes all of that with it, since a statement is only ever dropped whole.
   void erase(std::span<const Row> rows);
   // It leaves the log out, but for `unfolded`: its cars down to Level::kCar, and its rows below.
   Page list(const Listing& listing, const LiveRows::Growth& unfolded = {});
@@ -42,7 +53,8 @@ class LedgerFile {
                             const RowVisitor& visit, const LiveRows& live);         // as RowSource's
   std::vector<RowKey> days(const KeyRange& range, const LiveRows* live = nullptr);  // as RowSource::days()
   // Checks whole car-days against their digests, from `first` on, until about that many rows have been read.
-  // Their days' digests are checked too. Gives where to go on, or nothing at the end.
+  // Their days' digests are checked too. Gives where to go on, or nothing at the end. It leaves the days'
+  // files out.
   std::optional<RowKey> scrub(const RowKey& first, size_t rows);
 
   void append_log(uint64_t id, const Bytes& rows);  // from batch_for_log()
@@ -76,7 +88,11 @@ class LedgerFile {
   void each_part(const KeyRange& range, const std::function<bool(RowTable&, const KeyRange&)>& visit);
   void each_row(const KeyRange& range, const RowTable::Visitor& visit);
   void each_row(const KeyRange& range, std::span<const Row>& unfolded, const RowTable::Visitor& visit);
-  void each_run(std::span<const Row> rows, void (RowTable::*change)(std::span<const Row>));
+  ClosedDays closed_days(Shard shard);
+  bool each_closed_row(KeyRange range, const RowTable::Visitor& visit);
+  std::vector<Row> unfiled_rows(Shard shard, StreamId statement);
+  void each_run(std::span<const Row> rows,
+                const std::function<void(RowTable&, std::span<const Row>, bool packed)>& change);
   bool read_record(uint64_t id, const std::function<void(ByteReader&)>& read);
   void write_record(uint64_t id, const Bytes& bytes);
   void without_zeroing(const std::function<void()>& work);
@@ -86,6 +102,7 @@ class LedgerFile {
   int version_found_;
   EntryTable entries_;
   RowTable closed_;
+  DayTable files_;
   Statement append_log_, drop_log_, read_record_, write_record_;
   LogReader log_{database_};
 };

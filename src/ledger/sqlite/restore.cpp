@@ -1,5 +1,7 @@
 #include "ledger/sqlite/restore.h"
 
+#include <numeric>
+
 #include "base/file.h"
 #include "ledger/query/losses.h"
 #include "ledger/query/manifests.h"
@@ -142,11 +144,32 @@ bool refill(const Backup& backup, const Summary& car, LedgerFile& target) {
   return true;
 }
 
+// Says whether each of the shard's files is sound, or the backup has just what was in it.
+bool take_over_files(LedgerFile& file, Shard shard, const Backup& backup, LedgerFile& target) {
+  std::vector<DayLabel> labels;
+  bool whole = survives([&] { labels = file.files().labels(shard); });
+  for (const DayLabel& label : labels) {
+    if (survives([&] { file.files().check(label); })) {
+      target.adopt(file.files().open(label));
+      continue;
+    }
+    std::vector<Row> rows;
+    const Result<> read = backup.scan(packed_ranges(shard, label.day()), [&](const Row& row) {
+      if (to_entry_key(row.key).stream == label.statement) rows.push_back(row);
+    });
+    whole &= read && digest_of(rows) ==
+                         std::reduce(label.digests.begin(), label.digests.end(), uint64_t{0}, std::bit_xor());
+    target.merge(rows);
+  }
+  return whole;
+}
+
 // It may be the only copy of what came after the backup. A shard keeps
 // its stamps only if the digests prove that the backup has just what cannot be read.
 void salvage(const fs::path& damaged, const Backup& backup, LedgerFile& target) {
   std::optional<LedgerFile> file;
   if (!survives([&] { file.emplace(damaged, Database::Access::kRead); })) return;
+  file->files().hidden = true;
   Transaction transaction(target.database());
   survives([&] { target.change_outbox({.kind = StoreJob::Kind::kKeep, .outbox = file->outbox()}); });
   LiveRows logged;
@@ -155,7 +178,7 @@ void salvage(const fs::path& damaged, const Backup& backup, LedgerFile& target) 
   target.merge(logged.unfolded(all_keys()));
   for (size_t shard = 0; shard < kShards; ++shard) {
     std::vector<Row> stamps;
-    bool whole = log_is_whole;
+    bool whole = take_over_files(*file, shard, backup, target) && log_is_whole;
     const auto take = [&](const std::vector<Row>& rows) {
       if (!is_stamp(rows.front().key)) return target.merge(rows);
       stamps.insert(stamps.end(), rows.begin(), rows.end());

@@ -38,6 +38,7 @@ constexpr const char* kRuns = R"(
   CREATE TABLE IF NOT EXISTS {0}.runs (key BLOB PRIMARY KEY, head BLOB, checksum INTEGER) WITHOUT ROWID;
   CREATE TABLE IF NOT EXISTS {0}.blocks (id INTEGER PRIMARY KEY, entries BLOB, checksum INTEGER);
   CREATE TABLE IF NOT EXISTS {0}.marks (id INTEGER PRIMARY KEY, marks BLOB, checksum INTEGER);
+  CREATE TABLE IF NOT EXISTS {0}.files (key BLOB PRIMARY KEY, label BLOB, checksum INTEGER) WITHOUT ROWID;
 )";
 
 void add_tables(Database& database, const char* tables, const char* where = "main") {

@@ -6,6 +6,7 @@
 //   car_digests  the digest of each car's day, and
 //   day_digests  of each shard's day, so that comparing two homes does not read their entries
 //   closed, closed_car_digests, closed_day_digests    the rows of closed days by key, and their digests
+//   files        which files in days/ hold more of those rows, as day_table.h describes
 //   log          batches of entries that are saved, and may not be in a run yet, as log.h describes
 //   outbox       the relay's own entries, while no majority of their homes has them
 //   membership   the shards' epochs, the disk's record, its count of commits, the fleet's mark, and a

@@ -7,7 +7,7 @@
 
 #include "base/background.h"
 #include "base/overdue.h"
-#include "ledger/sqlite/store_file.h"
+#include "ledger/sqlite/filer.h"
 
 namespace sidelink::ledger {
 namespace {
@@ -22,6 +22,20 @@ constexpr size_t kBusyRows = 100;
 
 constexpr int kNiceness = 10;
 
+// Where those jobs may have made a statement whole, or decided.
+ShardSet shards_closed_by(std::span<const StoreJob> jobs) {
+  ShardSet shards;
+  for (const StoreJob& job : jobs) {
+    if (job.day) shards.set(job.day->label().shard);
+    for (const Row& row : job.rows) {
+      const Section section = row.key.section();
+      if (section != Section::kEntries && (section == Section::kBallots || is_packed(section)))
+        shards.set(row.key.shard());
+    }
+  }
+  return shards;
+}
+
 class SqliteStore final : public Store {
  public:
   explicit SqliteStore(SqliteOptions options)
@@ -33,6 +47,9 @@ class SqliteStore final : public Store {
   Result<> open() {
     return file_.open().map([&] {
       outbox_ = file_.take_outbox();
+      filer_.emplace(file_, options_.folder, options_.fleet, [this](const DayFile& day) {
+        return save({.kind = StoreJob::Kind::kCopy, .day = day});
+      });
       thread_ = std::thread([this] { run(); });
     });
   }
@@ -41,6 +58,14 @@ class SqliteStore final : public Store {
   std::optional<StoreOutcome> poll(Instant now) override;
   Instant next_wakeup() const override { return outcomes_waiting_ > 0 ? kLongAgo : kNever; }
   Result<> save(std::vector<Row> rows) override;
+  Result<> save_day(Bytes file) override {
+    return timely().and_then([&] { return filer_.value().save(std::move(file)); });
+  }
+  Result<std::vector<DayLabel>> day_files(Shard shard, Day first, Day last) const override;
+  Result<DayFile> day_file(Shard shard, StreamId statement) const override;
+  void doubt_day_file(Shard shard, StreamId statement) const override {
+    filer_.value().check_soon(shard, statement);
+  }
   Membership membership() const override { return file_.membership(); }
   std::vector<Row> take_outbox() override { return std::exchange(outbox_, {}); }
   uint64_t generation() const override { return file_.generation(); }
@@ -88,11 +113,13 @@ class SqliteStore final : public Store {
   }
 
  private:
+  Result<> save(StoreJob job);
   void run();
   void perform(std::vector<StoreJob> jobs, std::vector<std::promise<bool>> saves);
 
   const SqliteOptions options_;
   mutable StoreFile file_;
+  mutable std::optional<Filer> filer_;
   Overdue overdue_;
   std::vector<Row> outbox_;
   std::atomic<bool> may_replace_ = false;
@@ -110,6 +137,7 @@ class SqliteStore final : public Store {
 
 SqliteStore::~SqliteStore() {
   if (!thread_.joinable()) return;
+  filer_.value().stop();  // it may be waiting for a job
   std::unique_lock lock(mutex_);
   stopping_ = true;
   lock.unlock();
@@ -125,13 +153,32 @@ void SqliteStore::submit(StoreJob job, Instant /*now*/) {
   if (first) work_.notify_one();
 }
 
-// The query has other homes to ask, so it does not wait for a disk that hangs.
+Result<std::vector<DayLabel>> SqliteStore::day_files(Shard shard, Day first, Day last) const {
+  std::vector<DayLabel> labels;
+  return file_.read([&](LedgerFile& file, bool) { labels = file.files().labels(shard, first, last); })
+      .map([&] { return std::move(labels); });
+}
+
+Result<DayFile> SqliteStore::day_file(Shard shard, StreamId statement) const {
+  std::optional<DayFile> found;
+  const auto open = [&](LedgerFile& file, bool) {
+    if (const std::optional<DayLabel> label = file.files().find(shard, statement))
+      found = file.files().open(*label);
+  };
+  return file_.read(open).and_then(
+      [&] { return found ? std::move(*found) : RowSource::day_file(shard, statement); });
+}
+
 Result<> SqliteStore::save(std::vector<Row> rows) {
-  if (Result<> answering = timely(); !answering) return answering;
   const bool live = !rows.empty() && rows.back().key.section() == Section::kEntries;
+  return save({.kind = live ? StoreJob::Kind::kSave : StoreJob::Kind::kCopy, .rows = std::move(rows)});
+}
+
+// The query has other homes to ask, so it does not wait for a disk that hangs.
+Result<> SqliteStore::save(StoreJob job) {
+  if (Result<> answering = timely(); !answering) return answering;
   std::unique_lock lock(mutex_);
-  save_jobs_.push_back(
-      {.kind = live ? StoreJob::Kind::kSave : StoreJob::Kind::kCopy, .rows = std::move(rows)});
+  save_jobs_.push_back(std::move(job));
   std::future<bool> done = saves_.emplace_back().get_future();
   lock.unlock();
   work_.notify_one();
@@ -193,6 +240,7 @@ void SqliteStore::perform(std::vector<StoreJob> jobs, std::vector<std::promise<b
     outcomes = writer.perform(jobs);
   });
   under_way.reset();
+  if (const ShardSet shards = shards_closed_by(jobs); shards.any()) filer_.value().note_written(shards);
   if (!outcomes.empty() && outcomes.front().ok) file_.note_success();
   for (; !saves.empty(); saves.pop_back(), outcomes.pop_back()) saves.back().set_value(outcomes.back().ok);
   if (outcomes.empty() && generation() == generation_before) return;

@@ -4,6 +4,7 @@
 //   the disk is full, or fails      jobs fail, and each batch tries again
 //   a sync fails                    it is opened anew, which writes all of SQLite's log again
 //   it reads wrong twice            it is given up as damaged, and set aside once the replica allows
+//   so does a closed day's file     the same, but only that file is set aside
 //   reads keep failing              the same, but it is taken back if it opens again first
 //   it is deleted or put back       it is opened anew, as a disk that holds nothing for sure
 //   it is another fleet's           it is never used
@@ -48,7 +49,7 @@ class StoreFile {
   using Clock = std::chrono::steady_clock;
   enum class Trouble : uint8_t { kNone, kMisread, kDamage, kChange };
 
-  static Trouble trouble_of(const DatabaseError& error);
+  Trouble trouble_of(const DatabaseError& error);
   void open_writer();
   void sync_all();
   void close();
@@ -57,6 +58,7 @@ class StoreFile {
   void handle(Trouble trouble, const std::string& cause);
   void give_up();
   void set_aside();
+  bool set_day_aside();
   void keep_log_short();
   void log_once(const std::string& news);
   std::unique_ptr<LedgerFile> take_reader();
@@ -79,6 +81,7 @@ class StoreFile {
   std::atomic<uint64_t> generation_ = 0;
   std::atomic<uint64_t> commits_ = 0;
   std::atomic<bool> damaged_ = false;
+  std::atomic<bool> damaged_itself_ = false;  // and not only a day's file
   std::atomic<bool> readable_ = false;
   std::atomic<Trouble> found_by_reader_ = Trouble::kNone;
 
@@ -88,6 +91,7 @@ class StoreFile {
 
   mutable std::mutex mutex_;  // guards the rest, and is never held across I/O
   Membership membership_;
+  std::optional<DayLabel> damaged_day_;
   // A query asks hundreds of questions, and opening the file costs more than most answers.
   std::vector<std::unique_ptr<LedgerFile>> idle_readers_;
 };

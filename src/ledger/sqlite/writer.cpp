@@ -36,6 +36,7 @@ struct Batch {
   const Membership* membership = nullptr;
   bool copies = false;
   bool changes_outbox = false;
+  std::vector<const DayFile*> days;
 };
 
 Batch::Batch(std::span<const StoreJob> jobs) {
@@ -45,6 +46,7 @@ Batch::Batch(std::span<const StoreJob> jobs) {
       is_logged ? void(++rows_logged) : merged.push_back(row);
     }
     copies |= job.kind == StoreJob::Kind::kCopy;
+    if (job.day) days.push_back(&*job.day);
     changes_outbox |= !job.outbox.empty();
     if (job.kind == StoreJob::Kind::kRemember) membership = &job.membership;
     if (job.kind == StoreJob::Kind::kList && job.listing.level <= Level::kCar)
@@ -172,7 +174,7 @@ void Writer::write(std::span<const StoreJob> jobs) {
   }
   // The first batch always commits, so that no job succeeds on a disk that cannot be written.
   if (synced_ && !batch.changes_outbox && batch.rows_logged == 0 && folds.none() && batch.merged.empty() &&
-      batch.membership == nullptr)
+      batch.days.empty() && batch.membership == nullptr)
     return;
   normalize(batch.merged);
   absl::Cleanup unless_committed = [&] {
@@ -195,6 +197,7 @@ void Writer::write(std::span<const StoreJob> jobs) {
     std::ranges::transform(growth.cars, std::back_inserter(folded_cars), &Summary::key);
   }
   file_.merge(batch.merged);
+  for (const DayFile* day : batch.days) file_.adopt(*day, true);
   if (folds.any()) file_.drop_log_before(first_logged_outside(folds));
   transaction.commit();
   std::move(unless_committed).Cancel();
@@ -207,6 +210,8 @@ void Writer::write(std::span<const StoreJob> jobs) {
   live_.note_changed_in_tables(batch.merged);
   for (const RowKey& car : folded_cars) sweeper_.note_written(car);
   for (const Row& row : batch.merged) sweeper_.note_written(row.key);
+  for (const DayFile* day : batch.days)
+    sweeper_.note_written(car_day_key(day->label().shard, Section::kLegs, day->label().day()));
   for (const StoreJob& job : jobs) {
     if (job.kind == StoreJob::Kind::kSave) note_logged(log_next_, job.rows);
   }
@@ -253,6 +258,7 @@ void Writer::maintain() {
 }
 
 void Writer::tidy() {
+  file_.files().delete_removed();
   if (wal_pages_ < wal_pages_checkpointed_) wal_pages_checkpointed_ = 0;  // the log has started over
   if (wal_pages_ >= wal_pages_checkpointed_ + kCheckpointPages) {
     wal_pages_checkpointed_ = wal_pages_;
