@@ -9,6 +9,7 @@
 #include <deque>
 
 #include "ledger/closing/sweeper.h"
+#include "ledger/memory/memory_shelf.h"
 #include "ledger/rows/live_rows.h"
 
 namespace sidelink::ledger {
@@ -19,6 +20,7 @@ struct MemoryDisk {
   Membership membership;
   absl::btree_map<RowKey, Row> outbox;
   uint64_t commits = 0;
+  MemoryFiles files{};
 };
 
 class MemoryStore final : public Store {
@@ -27,7 +29,7 @@ class MemoryStore final : public Store {
 
   // slow_disk. Given the time, it also applies to a sync that is still waiting for the one before it.
   void set_sync_extra(Duration extra, Instant now = kNever);
-  void set_full(bool full) { full_ = full; }  // full_disk
+  void set_full(bool full) { shelf_.set_full(full_ = full); }  // full_disk
   // Puts unsynced writes on the disk, as the kernel would after the process was killed.
   void flush();
   // As a real store does after it has failed to read its file for a while, or found that it was put back.
@@ -38,6 +40,8 @@ class MemoryStore final : public Store {
   std::optional<StoreOutcome> poll(Instant now) override;
   Instant next_wakeup() const override { return queue_.empty() ? kNever : queue_.front().done; }
   Result<> save(std::vector<Row> rows) override;  // at once; only one thread at a time
+  const Shelf& shelf() const override { return shelf_; }
+  Shelf& shelf_to_change() override { return shelf_; }
   Membership membership() const override { return disk_.membership; }
   std::vector<Row> take_outbox() override;
   uint64_t generation() const override { return generation_; }
@@ -59,6 +63,7 @@ class MemoryStore final : public Store {
   Page list(const Listing& listing) const;  // with what the sweeper says of it
 
   MemoryDisk& disk_;
+  MemoryShelf shelf_{disk_.files};
   Duration sync_time_;
   Duration sync_extra_{};
   bool full_ = false;

@@ -91,7 +91,7 @@ struct Question {
   Filter filter;
   Grouping grouping;
   // kCars is quick, and only a guide: it gives no digests, and may lack the last seconds' cars.
-  enum class Want : uint8_t { kDigests, kLines, kRows, kWrite, kCars } want = Want::kLines;
+  enum class Want : uint8_t { kDigests, kLines, kRows, kWrite, kCars, kHave, kGet, kPut } want = Want::kLines;
   std::vector<RowKey> car_days;  // if any, only these branches, ascending
   std::vector<Row> rows;         // for kWrite: the home merges and syncs them before it answers
   bool live_apart = false;       // for kDigests and kLines: see live_legs.h
@@ -100,6 +100,13 @@ struct Question {
   // The asker's own: its city file may have ended that epoch at any time since then. A home is believed only
   // if it has that file too, or has been running for all of that time.
   std::optional<WallTime> outgrown{};
+  // These three are about files; see transfer.h.
+  std::vector<FileName> files{};
+  Extent extent{};
+  std::shared_ptr<const Bytes> content{};
+
+  bool writes() const { return want == Want::kWrite || want == Want::kPut; }
+  bool is_about_files() const { return want >= Want::kHave && want <= Want::kPut; }
 };
 
 // The question, for a home of that epoch.
@@ -124,6 +131,8 @@ struct Answer {
       lives;  // of the shard's homes, this one too, as it knew them once it had the answer
   // If the site is in another epoch of the shard, or is no home of it, it gives only this.
   std::optional<Epoch> referral{};
+  std::vector<FileName> files{};  // see transfer.h
+  std::vector<Bytes> contents{};
 };
 
 // Puts a question to a site. An error says why there is no answer: down, cut off, or still catching up.
@@ -150,6 +159,9 @@ inline constexpr std::string_view kPassedOver = "it was not asked, because it ha
 // cannot be sure, and says why. With more than one thread, `ask` is called from all of them.
 Result<std::vector<BillLine>> read_bill(const Layout& layout, const Filter& filter, const Grouping& grouping,
                                         const AskSite& ask, size_t threads = 1);
+
+// The answers of a majority of the shard's homes. If those make none, it follows the shard to other homes.
+Result<std::vector<Answer>> ask_majority(const Layout& layout, const Question& question, const AskSite& ask);
 
 // The rest are about the one shard and section that the question names, and know nothing of closing.
 

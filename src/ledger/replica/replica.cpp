@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "ledger/query/transfer.h"
+
 namespace sidelink::ledger {
 namespace {
 
@@ -440,12 +442,26 @@ Result<Answer> Replica::vouch(const Question& question) const {
   return Answer{.lives = lives_of(epoch.homes, standing_.lives)};
 }
 
+// The lives are read first. So any receipt for a file that the answer lacks names them too.
+Result<Answer> Replica::show_files(const Question& question) const {
+  std::unique_lock lock(standing_mutex_);
+  std::vector<SiteIncarnation> lives = lives_of(standing_.layout.homes(question.shard), standing_.lives);
+  lock.unlock();
+  Result<Answer> answer = store_.timely().and_then([&] { return answer_from(store_, question); });
+  if (answer) answer->lives = std::move(lives);
+  return answer;
+}
+
+Result<Answer> Replica::write(const Question& question) const {
+  if (question.want == Question::Want::kWrite) return store_.save(question.rows).map([] { return Answer{}; });
+  return store_.timely().and_then([&] { return put_on_shelf(store_.shelf_to_change(), question); });
+}
+
 Result<Answer> Replica::answer(const Question& question) const {
+  if (question.is_about_files() && !question.writes()) return show_files(question);
   Result<Answer> before = vouch(question);
   if (!before || before->referral) return before;
-  Result<Answer> answer = question.want == Question::Want::kWrite
-                              ? store_.save(question.rows).map([] { return Answer{}; })
-                              : answer_from(store_, question);
+  Result<Answer> answer = question.writes() ? write(question) : answer_from(store_, question);
   Result<Answer> after = vouch(question);
   if (!after || after->referral) return after;
   if (names_a_later_life(after->lives,

@@ -111,6 +111,8 @@ class Replica {
   void remember();
   void publish();
   Result<Answer> vouch(const Question& question) const;
+  Result<Answer> show_files(const Question& question) const;
+  Result<Answer> write(const Question& question) const;
 
   Store& store_;
   Context context_;

@@ -9,6 +9,7 @@
 
 #include "base/result.h"
 #include "base/time.h"
+#include "ledger/files/shelf.h"
 #include "ledger/homes/membership.h"
 #include "ledger/rows/closed_days.h"
 
@@ -83,6 +84,7 @@ class RowSource {
   virtual Result<std::vector<Summary>> cars(std::span<const KeyRange> ranges) const;
   // Entries that have just changed, in key order. It is only a hint: any others would give the same bills.
   virtual std::vector<Row> changing(const KeyRange& /*range*/) const { return {}; }
+  virtual const Shelf& shelf() const { return empty_shelf(); }
 };
 
 class Store : public RowSource {
@@ -96,6 +98,7 @@ class Store : public RowSource {
   // Merges rows and syncs them, apart from the order of jobs. It blocks, and it is for queries: any thread
   // may call it.
   virtual Result<> save(std::vector<Row> rows) = 0;
+  virtual Shelf& shelf_to_change() = 0;
 
   // As it was when the file was last opened. It is empty while there is none to use.
   virtual Membership membership() const = 0;

@@ -1,5 +1,7 @@
 #include "ledger/sqlite/sqlite_store.h"
 
+#include <spdlog/spdlog.h>
+
 #include <condition_variable>
 #include <deque>
 #include <future>
@@ -7,6 +9,7 @@
 
 #include "base/background.h"
 #include "base/overdue.h"
+#include "ledger/sqlite/folder_shelf.h"
 #include "ledger/sqlite/store_file.h"
 
 namespace sidelink::ledger {
@@ -32,6 +35,7 @@ class SqliteStore final : public Store {
 
   Result<> open() {
     return file_.open().map([&] {
+      if (const Result<> opened = shelf_.open(); !opened) spdlog::error("{}", opened.error().message);
       outbox_ = file_.take_outbox();
       thread_ = std::thread([this] { run(); });
     });
@@ -41,6 +45,8 @@ class SqliteStore final : public Store {
   std::optional<StoreOutcome> poll(Instant now) override;
   Instant next_wakeup() const override { return outcomes_waiting_ > 0 ? kLongAgo : kNever; }
   Result<> save(std::vector<Row> rows) override;
+  const Shelf& shelf() const override { return shelf_; }
+  Shelf& shelf_to_change() override { return shelf_; }
   Membership membership() const override { return file_.membership(); }
   std::vector<Row> take_outbox() override { return std::exchange(outbox_, {}); }
   uint64_t generation() const override { return file_.generation(); }
@@ -93,6 +99,7 @@ class SqliteStore final : public Store {
 
   const SqliteOptions options_;
   mutable StoreFile file_;
+  FolderShelf shelf_{options_.folder};
   Overdue overdue_;
   std::vector<Row> outbox_;
   std::atomic<bool> may_replace_ = false;

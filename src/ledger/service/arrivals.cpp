@@ -1,0 +1,33 @@
+#include "ledger/service/arrivals.h"
+
+namespace sidelink::ledger {
+namespace {
+
+constexpr Duration kKeptFor = 30s;
+constexpr uint64_t kBytesMax = 2 * kDayFileBytesMax;
+
+}  // namespace
+
+// Two senders of one file send the same bytes, so their pieces may be mixed.
+Result<bool> Arrivals::join(Question& question, Instant now) {
+  const auto [offset, size] = question.extent;
+  const Bytes& piece = *question.content;
+  if (offset == 0 && piece.size() >= size) return true;
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(begun_, [&](const auto& each) { return now - each.second.last > kKeptFor; });
+  uint64_t promised = size;
+  for (const auto& [name, other] : begun_) promised += name == question.files.front() ? 0 : other.size;
+  if (promised > kBytesMax) return fail("too many files are on their way to it");
+  Begun& begun = begun_[question.files.front()];
+  if (offset > begun.bytes.size() || offset + piece.size() > size) return fail("it lacks the file's earlier pieces");
+  begun.size = size;
+  begun.last = now;
+  begun.bytes.resize(std::max<uint64_t>(begun.bytes.size(), offset + piece.size()));
+  std::ranges::copy(piece, begun.bytes.begin() + static_cast<ptrdiff_t>(offset));
+  if (offset + piece.size() < size) return false;
+  question.content = std::make_shared<const Bytes>(std::move(begun.bytes));
+  begun_.erase(question.files.front());
+  return true;
+}
+
+}  // namespace sidelink::ledger
