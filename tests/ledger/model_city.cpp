@@ -41,6 +41,10 @@ Result<> ModelCity::start(SiteId id) {
     node.replica = std::move(replica);
     note_epochs(node.replica->layout());
     node.replica->set_heal_after(heal_after);
+    node.errands = std::make_unique<decltype(node.errands)::element_type>();
+    node.replica->send_errands_to([this, &due = *node.errands](const Errand& errand) {
+      due.emplace_back(std::max(now, due.empty() ? now : due.back().first) + errand_time, errand);
+    });
     node.replica->set_clock([this](Instant) { return wall; });
   });
 }
@@ -110,6 +114,21 @@ void ModelCity::tick(SiteId id) {
   for (const Shard shard : shards) check(shard);
 }
 
+void ModelCity::run_errands(SiteId id) {
+  Node& node = nodes.at(id);
+  const AskSite ask_over_links = [&](SiteId source, const Question& question) {
+    const bool lost = loss_percent > 0 && entropy.next() % 100 < loss_percent;
+    return links[{id, source}].cut || links[{source, id}].cut || lost ? fail("cut off") : ask()(source, question);
+  };
+  while (!node.errands->empty() && node.errands->front().first <= now) {
+    const Errand errand = node.errands->front().second;
+    node.errands->pop_front();
+    std::ignore = run_errand(errand, *node.store, ask_over_links, [&](size_t bytes) { bytes_fetched += bytes; });
+    node.replica->end_errand(errand.id);
+    tick(id);
+  }
+}
+
 void ModelCity::run_for(Duration span) {
   constexpr Duration kGrain = 500us;  // events this close are handled together, as a real relay would
   for (const Instant end = now + span; now < end;) {
@@ -123,9 +142,10 @@ void ModelCity::run_for(Duration span) {
     Instant next = end;
     for (auto& [id, node] : nodes) {
       if (!node.replica) continue;
+      run_errands(id);
       if (woken.contains(id)) tick(id);
       while (node.replica->next_wakeup() <= now) tick(id);
-      next = std::min(next, node.replica->next_wakeup());
+      next = std::min({next, node.replica->next_wakeup(), node.errands->empty() ? kNever : node.errands->front().first});
     }
     now = std::max(now + kGrain, flying_.empty() ? next : std::min(next, flying_.top().due));
   }

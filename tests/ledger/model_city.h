@@ -22,6 +22,7 @@ class ModelCity {
     MemoryDisk disk;
     std::unique_ptr<MemoryStore> store;
     std::unique_ptr<Replica> replica;  // none while it is down
+    std::unique_ptr<std::deque<std::pair<Instant, Errand>>> errands;  // and when each is due
   };
   struct Node : Process {
     std::optional<Plan> file;  // the city file that it has been given
@@ -77,10 +78,12 @@ class ModelCity {
   unsigned loss_percent = 0;
   unsigned duplicate_percent = 0;
   Duration jitter = 200us;
+  Duration errand_time = 20ms;  // each relay runs one after another
   std::map<RowKey, Row> submitted;
   std::map<RowKey, Row> acknowledged;
   std::vector<std::string> violations;
   size_t bytes_sent = 0;
+  size_t bytes_fetched = 0;  // by errands
 
  private:
   struct Flying {
@@ -94,6 +97,7 @@ class ModelCity {
     }
   };
 
+  void run_errands(SiteId id);
   void note_epochs(const Layout& layout);
   void check(Shard shard);
   void check_majorities(Shard shard, size_t majority,

@@ -76,8 +76,10 @@ void RelayMachine::start(RunTime now) {
   config.city = host_->city = product_.city_at(now - file_lag_);
   auto started = ledger::RelayWithLedger::start(std::move(config), *host_->store, host_->entropy,
                                                 wall_time(scenario_, site_, now), read_clock(now));
-  if (started) host_->core = std::move(*started);
-  if (!started) error_ = started.error();
+  if (!started) return void(error_ = started.error());
+  host_->core = std::move(*started);
+  host_->errands.clear();
+  host_->core->send_errands_to([host = host_](const ledger::Errand& errand) { host->errands.push_back(errand); });
 }
 
 void RelayMachine::review(RunTime now) {
@@ -137,6 +139,15 @@ std::vector<relay::Send>& RelayMachine::advance(RunTime now) {
   if (const Instant wake = host_->core->next_wakeup(); wake < kNever)
     wake_ = std::max(now + 1us, wake.time_since_epoch() - host_->uptime_at_zero);
   return sends_;
+}
+
+void RelayMachine::run_errands(RunTime now, const ledger::AskSite& ask) {
+  if (!host_->core || paused_) return;
+  for (const ledger::Errand& errand : std::exchange(host_->errands, {})) {
+    std::ignore = run_errand(errand, *host_->store, ask);
+    host_->core->end_errand(errand.id);
+    wake_ = std::min(wake_, now);
+  }
 }
 
 Result<ledger::Answer> RelayMachine::answer(const ledger::Question& question) const {

@@ -26,6 +26,8 @@ class RelayMachine {
   void revive(RunTime now);
 
   Result<ledger::Answer> answer(const ledger::Question& question) const;
+  // Only while no partition runs. Files take no time to travel.
+  void run_errands(RunTime now, const ledger::AskSite& ask);
   const ledger::RelayWithLedger* core() const { return host_->core.get(); }  // none while it is dead
   relay::Relay* awake() { return host_->core && !paused_ ? &host_->core->relay() : nullptr; }
   const std::optional<Error>& error() const { return error_; }
@@ -50,6 +52,7 @@ class RelayMachine {
     std::unique_ptr<ledger::MemoryStore> store;
     std::unique_ptr<ledger::RelayWithLedger> core;
     std::shared_ptr<const wire::City> city;
+    std::vector<ledger::Errand> errands;
   };
 
   bool suffers(Fault fault, RunTime now) const;

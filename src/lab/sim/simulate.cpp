@@ -4,6 +4,7 @@
 
 #include "car/common/counter.h"
 #include "lab/scenario/draw.h"
+#include "lab/link/backhaul.h"
 #include "lab/sim/closer.h"
 #include "lab/sim/convoy_partition.h"
 #include "lab/sim/huge_pages.h"
@@ -23,6 +24,7 @@ constexpr uint32_t kRoadsMax = 128;
 constexpr uint32_t kCarsPerThread = 400;
 constexpr uint32_t kCarsForHugePages = 200;
 
+constexpr Duration kErrandsEvery = 100ms;
 constexpr Duration kAuditEvery = 200ms;
 
 // In each spell of this length, audits either all write back or all leave the ledger as it is.
@@ -122,6 +124,7 @@ class Simulation {
       window_end = std::min({end, now_ + world_.window, (now_ / Airtime::kSlot + 1) * Airtime::kSlot});
       team_.run(run_window);
       now_ = window_end;
+      if (now_ % kErrandsEvery == 0us) run_errands();
       if (now_ % kAuditEvery == 0us) audit();
       if (now_ % 1s != 0us) continue;
       if (const std::optional<Error> error = first_error()) return fail(*error);
@@ -148,6 +151,15 @@ class Simulation {
     };
     const bool writes_back = Dice(scenario_.seed).of("audit writes")[now_ / kAuditSpell].chance(0.4);
     writes_back ? audit_->sample(kAuditCars, ask) : audit_->rehearse(kAuditCars, ask);
+  }
+
+  void run_errands() {
+    for (size_t index = 0; index < sites_.size(); ++index) {
+      const auto asker = static_cast<SiteId>(index);
+      sites_[index]->machine().run_errands(now_, [&](SiteId site, const ledger::Question& question) {
+        return backhaul_.joins(asker, site, now_) ? ask_any_site()(site, question) : fail("it is cut off");
+      });
+    }
   }
 
   void keep_limits() {
@@ -209,6 +221,7 @@ class Simulation {
   const Scenario& scenario_;
   const Options& options_;
   World world_;
+  const BackhaulModel backhaul_{scenario_};
   std::vector<std::unique_ptr<record::Recorder>> recorders_;
   std::vector<std::unique_ptr<SitePartition>> sites_;
   std::vector<std::unique_ptr<ConvoyPartition>> convoys_;

@@ -87,7 +87,7 @@ size_t LedgerAudit::sample(size_t count, const ledger::AskSite& ask) {
 size_t LedgerAudit::rehearse(size_t count, const ledger::AskSite& ask) {
   rehearsing_ = true;
   const size_t answered = sample(count, [&](SiteId site, const ledger::Question& question) {
-    return question.want == ledger::Question::Want::kWrite ? ledger::Answer{} : ask(site, question);
+    return question.writes() ? ledger::Answer{} : ask(site, question);
   });
   rehearsing_ = false;
   return answered;

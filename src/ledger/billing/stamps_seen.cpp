@@ -291,7 +291,7 @@ Result<StampsSeen::Look> StampsSeen::look(const Layout& layout, Shard shard, con
   Result<ClosedDays> days = read_closed_days(layout, shard, [&](SiteId home, const Question& question) {
     Result<Answer> answer = ask(home, question);
     const std::scoped_lock lock(mutex);
-    if (answer && !answer->referral && question.want != Question::Want::kWrite) homes.insert(home);
+    if (answer && !answer->referral && !question.writes()) homes.insert(home);
     return answer;
   });
   if (!days) return fail(days.error());

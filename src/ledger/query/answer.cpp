@@ -1,6 +1,7 @@
 // One home's side of a query.
 #include "ledger/query/bill.h"
 #include "ledger/query/live_legs.h"
+#include "ledger/query/transfer.h"
 
 namespace sidelink::ledger {
 namespace {
@@ -72,6 +73,7 @@ void add_rests(std::vector<Answer::CarDay>& car_days, std::span<const Summary> r
 }  // namespace
 
 Result<Answer> answer_from(const RowSource& store, const Question& question) {
+  if (question.is_about_files()) return show_files(store, question);
   const Result<std::vector<KeyRange>> ranges = ranges_of(store, question);
   if (!ranges) return fail(ranges.error());
   Answer answer;

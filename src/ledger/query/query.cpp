@@ -122,8 +122,9 @@ std::optional<SiteId> next_to_ask(const Layout& layout, Shard shard, const std::
   return next ? next : untried(layout.sites(), mix(shard + kShards * tried.size()) % wire::kSitesMax);
 }
 
-// If the homes make no majority, it follows the shard to the latest epoch that they or a few other sites
-// name.
+}  // namespace
+
+// It goes by the latest epoch that the homes or a few other sites name.
 Result<std::vector<Answer>> ask_majority(const Layout& layout, const Question& question, const AskSite& ask) {
   for (int hops = 0;; ++hops) {
     const Epoch& epoch = layout.epoch(question.shard);
@@ -175,6 +176,8 @@ Result<std::vector<Answer>> ask_majority(const Layout& layout, const Question& q
     layout.follow(question.shard, std::move(*later));
   }
 }
+
+namespace {
 
 // Of the merged rows, those that some answer lacks, or has with lower totals. All are in key order.
 std::vector<Row> not_held_by_all(const std::vector<Row>& merged, const std::vector<Answer>& answers) {

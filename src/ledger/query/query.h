@@ -84,6 +84,11 @@ inline constexpr size_t kWriteBytesMax = 256 << 10;
 inline constexpr size_t kShardThreads = kShards;
 inline constexpr size_t kBulkThreads = 64;  // if each holds much of its shard in memory
 
+struct Extent {
+  uint64_t offset = 0;
+  uint64_t bytes = 0;
+};
+
 // What one home is asked about one shard.
 struct Question {
   uint64_t layout = 0;  // the asker's fingerprint
@@ -91,7 +96,7 @@ struct Question {
   Filter filter;
   Grouping grouping;
   // kCars is quick, and only a guide: it gives no digests, and may lack the last seconds' cars.
-  enum class Want : uint8_t { kDigests, kLines, kRows, kWrite, kCars } want = Want::kLines;
+  enum class Want : uint8_t { kDigests, kLines, kRows, kWrite, kCars, kHave, kGet, kPut } want = Want::kLines;
   std::vector<RowKey> car_days;  // if any, only these branches, ascending
   std::vector<Row> rows;         // for kWrite: the home merges and syncs them before it answers
   bool live_apart = false;       // for kDigests and kLines: see live_legs.h
@@ -100,6 +105,11 @@ struct Question {
   // The asker's own: its city file may have ended that epoch at any time since then. A home is believed only
   // if it has that file too, or has been running for all of that time.
   std::optional<WallTime> outgrown{};
+  Extent extent{};  // for kGet and kPut; see transfer.h
+  std::shared_ptr<const Bytes> content{};
+
+  bool writes() const { return want == Want::kWrite || want == Want::kPut; }
+  bool is_about_files() const { return want == Want::kHave || want == Want::kGet || want == Want::kPut; }
 };
 
 // The question, for a home of that epoch.
@@ -124,6 +134,8 @@ struct Answer {
       lives;  // of the shard's homes, this one too, as it knew them once it had the answer
   // If the site is in another epoch of the shard, or is no home of it, it gives only this.
   std::optional<Epoch> referral{};
+  std::vector<DayLabel> files{};  // see transfer.h
+  std::vector<Bytes> contents{};
 };
 
 // Puts a question to a site. An error says why there is no answer: down, cut off, or still catching up.
@@ -150,6 +162,9 @@ inline constexpr std::string_view kPassedOver = "it was not asked, because it ha
 // cannot be sure, and says why. With more than one thread, `ask` is called from all of them.
 Result<std::vector<BillLine>> read_bill(const Layout& layout, const Filter& filter, const Grouping& grouping,
                                         const AskSite& ask, size_t threads = 1);
+
+// The answers of a majority of the shard's homes. If those make none, it follows the shard to other homes.
+Result<std::vector<Answer>> ask_majority(const Layout& layout, const Question& question, const AskSite& ask);
 
 // The rest are about the one shard and section that the question names, and know nothing of closing.
 

@@ -21,7 +21,7 @@ AskSite SilentSites::asking_last(AskSite ask) {
     if (!question.last_resort && contains(site)) return fail("{}", kPassedOver);
     const auto began = std::chrono::steady_clock::now();
     Result<Answer> answer = ask(site, question);
-    if (answer && question.want == Question::Want::kWrite)
+    if (answer && question.writes())
       note_write(site, std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - began));
     note(site, answer.has_value());
     return answer;

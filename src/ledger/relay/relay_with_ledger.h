@@ -36,6 +36,10 @@ class RelayWithLedger {
   Outbox& outbox() { return outbox_; }
   void pass_saved_to(std::function<void(Ticket)> workers) { workers_ = std::move(workers); }
 
+  // See Replica's.
+  void send_errands_to(std::function<void(const Errand&)> driver) { replica_->send_errands_to(std::move(driver)); }
+  void end_errand(uint64_t id) { replica_->end_errand(id); }
+
   // For all else: wall time, draining, load and counters. Leave its ticks, city and ledger output to this
   // class.
   relay::Relay& relay() { return relay_; }

@@ -160,8 +160,9 @@ bool Context::has_handed_in() const {
   return record.owed.none();
 }
 
-ShardSet Context::serving() const {
-  ShardSet shards = caught_up & ~held_back;
+ShardSet Context::serving() const { return unsealed(caught_up & ~held_back); }
+
+ShardSet Context::unsealed(ShardSet shards) const {
   for (const auto& [shard, promise] : record.promises) shards.reset(shard);
   return shards;
 }
@@ -317,6 +318,16 @@ void Context::submit(StoreJob job, Continuation next) {
   rows_waiting_ += waiting_.back().weight;
   job.generation = generation_;
   store_.submit(std::move(job), now);
+}
+
+void Context::send_errand(Errand errand, std::function<void()> next) {
+  errand.id = ++errands_sent_;
+  errands_[errand.id] = std::move(next);
+  errand_driver(errand);
+}
+
+void Context::end_errand(uint64_t id) {
+  if (const auto errand = errands_.extract(id)) errand.mapped()();
 }
 
 bool Context::disk_failing() const {

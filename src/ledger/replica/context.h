@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "ledger/replica/errand.h"
 #include "ledger/replica/message.h"
 
 namespace sidelink::ledger {
@@ -43,6 +44,8 @@ class Context {
   void send(SiteId to, Body body, EpochNumbers epochs = {});
   void send(SiteId to, Shard shard, Body body);  // with that shard's epoch
   void submit(StoreJob job, Continuation next);
+  void send_errand(Errand errand, std::function<void()> next);  // if there is a driver for them
+  void end_errand(uint64_t id);
   bool disk_failing() const;  // it is full, hangs or takes seconds, or did a moment ago
   bool disk_behind() const { return rows_waiting_ > kRowsWaitingMax; }
 
@@ -59,6 +62,7 @@ class Context {
   // Its homes, each with the life that was last seen to serve it in this epoch, if any.
   std::vector<SiteIncarnation> lives_seen_with(Shard shard) const;
   ShardSet serving() const;  // it votes and answers for these: they have caught up, and are not sealed
+  ShardSet unsealed(ShardSet shards) const;
   // From the one at `turn` on, but retired sites last: they may have been stopped a moment ago.
   std::vector<SiteId> in_turn(std::vector<SiteId> sites, uint64_t turn) const;
   void promise(Shard shard, const Promise& more);
@@ -130,6 +134,7 @@ class Context {
   bool record_news = false;          // it is worth a write of its own
   bool record_failed = false;        // the last write of it did
   std::function<WallTime(Instant)> wall = [](Instant) { return WallTime{}; };  // only for its hellos
+  std::function<void(const Errand&)> errand_driver;
   Instant now = kLongAgo;
   Counters counters;
   std::vector<Outgoing> outbox;
@@ -167,6 +172,8 @@ class Context {
   std::optional<ShardSet> put_back_news_;
   uint64_t generation_;
   std::deque<Waiting> waiting_;
+  std::map<uint64_t, std::function<void()>> errands_;
+  uint64_t errands_sent_ = 0;
   size_t rows_waiting_ = 0;
   Instant failing_until_ = kLongAgo;
 };

@@ -293,6 +293,18 @@ bool Puller::is_wanted(const Step& step, const Summary& summary, const Page& the
   return !skips;
 }
 
+bool Puller::leaves_out(const Step& step, const RowKey& missing) {
+  Pull& pull = pulls_.at(step.pull);
+  if (step.level != Level::kDay || !is_packed(missing.section()) || pull.second_walk ||
+      pull.options.history == Options::History::kAsRows || !context_.errand_driver)
+    return false;
+  const Day day = missing.day();
+  if (!pull.errand) pull.errand = {0, missing.shard(), pull.result.source, day, day};
+  pull.errand->first = std::min(pull.errand->first, day);
+  pull.errand->last = std::max(pull.errand->last, day);
+  return true;
+}
+
 void Puller::descend(const Step& step, const Page& theirs, const Page& ours) {
   std::vector<Step> steps;
   std::vector<Row> lacking;
@@ -303,6 +315,7 @@ void Puller::descend(const Step& step, const Page& theirs, const Page& ours) {
     const bool present = own != ours.summaries.end() && own->key == summary.key;
     const size_t run_before = std::exchange(run, 0);
     if ((present && own->digest == summary.digest) || !is_wanted(step, summary, theirs, ours)) continue;
+    if (!present && leaves_out(step, summary.key)) continue;
     if (present && step.level == Level::kCar &&
         differ_only_in(own->digest ^ summary.digest, rows_of_car(theirs, summary.key),
                        rows_of_car(ours, summary.key), lacking))
@@ -331,7 +344,12 @@ void Puller::finish_one(uint64_t pull) {
   const auto found = pulls_.find(pull);
   Pull& state = found->second;
   if (--state.unfinished > 0) return;
-  if (!state.stamps.empty() && !state.result.skipped) {
+  state.result.left_history = state.errand && state.options.history == Options::History::kLeftOut;
+  if (state.errand && !state.result.left_history && !std::exchange(state.second_walk, true))
+    return context_.send_errand(*state.errand, [this, pull, shard = state.result.shard] {
+      if (pulls_.contains(pull)) add_step({pull, shard_range(shard)});
+    });
+  if (!state.stamps.empty() && !state.result.skipped && !state.result.left_history) {
     if (!std::exchange(state.second_walk, true)) return add_step({pull, shard_range(state.result.shard)});
     normalize(state.stamps);
     return run_job(pull, {.kind = StoreJob::Kind::kCopy, .rows = std::exchange(state.stamps, {})}, nullptr);

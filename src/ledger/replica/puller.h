@@ -7,6 +7,9 @@
 //
 // A stamp stands for all that its home had when it was written. So stamps are stored only after a second
 // walk, which began once they had been read.
+//
+// The first walk may leave out closed days that are missing here. An errand then fetches their files before
+// the second.
 #pragma once
 
 #include <map>
@@ -27,6 +30,7 @@ struct PullResult {
   bool partial = false;          // it was `only` for a range
   bool forgetful = false;        // the source could not store this incarnation
   bool skipped = false;          // background repair left out entries of a closed day
+  bool left_history = false;     // so `merged` is of all but closed days and stamps
   size_t live_rows = 0;          // that the source has listed
 };
 
@@ -39,6 +43,7 @@ class Puller {
     // For how long this disk may have missed writes. Any span gives the same rows, but a wrong one takes
     // longer.
     Duration behind = kLiveFor;
+    enum class History : uint8_t { kAsFiles, kAsRows, kLeftOut } history = History::kAsFiles;
   };
 
   // `random` keeps replies to other pullers and runs from matching them.
@@ -61,6 +66,7 @@ class Puller {
     Options options;
     std::vector<Row> stamps{};
     bool second_walk = false;
+    std::optional<Errand> errand{};  // for the closed days that the first walk has left out
   };
   struct Step {
     uint64_t pull = 0;
@@ -94,6 +100,7 @@ class Puller {
   void run_job(uint64_t pull, StoreJob job, std::function<void(const Page&)> next);
   void store(uint64_t pull, std::vector<Row> rows);
   bool is_wanted(const Step& step, const Summary& summary, const Page& theirs, const Page& ours);
+  bool leaves_out(const Step& step, const RowKey& missing);
   void descend(const Step& step, const Page& theirs, const Page& ours);
   void finish_one(uint64_t pull);
   void abandon(uint64_t pull);

@@ -83,6 +83,8 @@ void Recovery::restart() {
 void Recovery::restart(const ShardSet& shards) {
   puller_.cancel(shards);
   loss_recorded_ &= ~shards;
+  opening_ &= ~shards;
+  voting_early_ &= ~shards;
   context_.held_back &= ~shards;
   shards_.clear();
   const ShardSet held = context_.claim().held;
@@ -198,6 +200,7 @@ void Recovery::tick() {
 void Recovery::on_result(const PullResult& result) {
   Progress& progress = progress_[result.shard];
   progress.pulling = kNoSite;
+  opening_.reset(result.shard);
   if (context_.caught_up[result.shard]) {
     progress.rests_until =
         context_.now + std::min(kRestPerLiveRow * static_cast<int>(result.live_rows), kRestMax);
@@ -207,6 +210,11 @@ void Recovery::on_result(const PullResult& result) {
   }
   // A retry is left to the next plan, so that a full disk does not make the relay spin.
   if (!result.merged) return void(++progress.turn);
+  if (result.left_history) {
+    const bool counts = result.source_caught_up && !result.forgetful;
+    progress.opened[result.source] = counts ? std::optional(result.life) : std::nullopt;
+    return advance(result.shard);
+  }
   const bool again = progress.has_merged(result.source) && progress.forgetful.contains(result.source);
   progress.merged.insert(result.source);
   if (result.source_caught_up) progress.vouched.insert(result.source);
@@ -517,14 +525,41 @@ void Recovery::pass_over_mute_source(Shard shard) {
     return;
   puller_.cancel(ShardSet().set(shard));
   progress.pulling = kNoSite;
+  opening_.reset(shard);
   progress.passed_over = true;
 }
 
 void Recovery::pull(Shard shard, SiteId source) {
   progress_[shard].pulling = source;
   Puller::Options options{context_.caught_up[shard] ? std::nullopt : std::optional(beginning(shard))};
-  if (context_.caught_up[shard] || !progress_[shard].vouched.empty()) options.behind = 0s;
+  if (context_.caught_up[shard] || !progress_[shard].vouched.empty() || !progress_[shard].opened.empty())
+    options.behind = 0s;
+  if (opening_[shard]) options.history = Puller::Options::History::kLeftOut;
   puller_.start(shard, source, options);
+}
+
+// Says whether closed days must wait. They do for other shards' open days too, which share the link. If there
+// are no closed days, the first of these pulls is an ordinary one.
+bool Recovery::open_first(Shard shard, const std::vector<SiteId>& sources) {
+  Progress& progress = progress_[shard];
+  if (context_.record.held[shard] || !progress.merged.empty() || !progress.vouched.empty()) return false;
+  const size_t opened = std::ranges::count_if(progress.opened, [&](const auto& source) {
+    return source.second && roster_.is_newest({source.first, *source.second});
+  });
+  if (opened >= context_.layout.majority(shard) || voting_early_[shard]) {
+    if (!std::ranges::all_of(sources, [&](SiteId site) { return roster_.on_disk(site); })) return true;
+    // The others count a disk as lost only if it was seen with the shard.
+    voting_early_[shard] = context_.sightings_of(context_.self).shards()[shard];
+    return opening_.any();
+  }
+  const auto source = std::ranges::find_if(sources, [&](SiteId site) {
+    return !progress.opened.contains(site) && roster_.caught_up(site, shard);
+  });
+  if (source == sources.end()) return false;
+  progress.claims[*source] = roster_.claim_of(*source);
+  opening_.set(shard);
+  pull(shard, *source);
+  return true;
 }
 
 // One source at a time: an empty disk then fetches the rows once, and only compares digests with the others.
@@ -554,6 +589,7 @@ void Recovery::advance(Shard shard) {
     progress.complete = true;
     return finish(shard);
   }
+  if (open_first(shard, sources)) return;
   auto source = std::ranges::find_if(sources, [&](SiteId site) {
     return !progress.vouched.contains(site) && roster_.caught_up(site, shard);
   });
@@ -610,6 +646,7 @@ void Recovery::finish(Shard shard) {
   if (!context_.hold(shard)) return;
   heard_all_[shard] = has_heard_all(shard);
   context_.caught_up.set(shard);
+  voting_early_.reset(shard);
   loss_recorded_[shard] = progress_[shard].loss_recorded;
   progress_[shard] = {.turn = progress_[shard].turn};
   if (context_.layout.epoch(shard).founder(context_.self) != context_.incarnation)

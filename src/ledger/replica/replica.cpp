@@ -217,6 +217,8 @@ bool Replica::in_our_epoch(SiteId from, const Message& message, Shard shard) {
   return theirs == ours && ours != kUnknownEpoch;
 }
 
+ShardSet Replica::voting() const { return context_.serving() | context_.unsealed(recovery_.voting_early()); }
+
 // A home that is still catching up stores the write too, and only keeps its vote back.
 void Replica::on_write(SiteId from, Write write, EpochNumbers epochs) {
   if (context_.disk_behind()) {
@@ -236,7 +238,7 @@ void Replica::on_write(SiteId from, Write write, EpochNumbers epochs) {
       ahead[shard] = number_in(epochs, shard) > context_.layout.epoch(shard).number;
       behind[shard] = number_in(epochs, shard) < context_.layout.epoch(shard).number;
     }
-    const ShardSet taken = shards & ~ahead & ~behind & context_.serving();
+    const ShardSet taken = shards & ~ahead & ~behind & voting();
     taken == shards ? gather_vote(from, id, shards) : send_vote(from, {{id}, taken});
     if (from == context_.self) return;
     roster_.tell(from, behind);
@@ -440,12 +442,16 @@ Result<Answer> Replica::vouch(const Question& question) const {
   return Answer{.lives = lives_of(epoch.homes, standing_.lives)};
 }
 
+Result<> Replica::write(const Question& question) const {
+  return question.want == Question::Want::kPut ? store_.save_day(*question.content) : store_.save(question.rows);
+}
+
 Result<Answer> Replica::answer(const Question& question) const {
+  if (question.is_about_files() && !question.writes()) 
+    return store_.timely().and_then([&] { return answer_from(store_, question); });
   Result<Answer> before = vouch(question);
   if (!before || before->referral) return before;
-  Result<Answer> answer = question.want == Question::Want::kWrite
-                              ? store_.save(question.rows).map([] { return Answer{}; })
-                              : answer_from(store_, question);
+  Result<Answer> answer = question.writes() ? write(question).map([] { return Answer{}; }) : answer_from(store_, question);
   Result<Answer> after = vouch(question);
   if (!after || after->referral) return after;
   if (names_a_later_life(after->lives,
@@ -461,6 +467,7 @@ LedgerStatus Replica::status() const {
   const ShardSet undecided = roster_.may_count_on_an_earlier_life();
   return {.shards = (context_.at_home | context_.unknown | undecided).count(),
           .shards_caught_up = (context_.caught_up & ~undecided & ~context_.held_back).count(),
+          .shards_voting_early = recovery_.voting_early().count(),
           .peers = peers.size(),
           .peers_reachable = static_cast<size_t>(
               std::ranges::count_if(peers, [&](SiteId site) { return roster_.reachable(site); })),

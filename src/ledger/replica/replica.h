@@ -17,6 +17,7 @@ namespace sidelink::ledger {
 struct LedgerStatus {
   size_t shards = 0;  // at home here, or whose homes it has yet to learn
   size_t shards_caught_up = 0;
+  size_t shards_voting_early = 0;  // of the others, those that lack only closed days
   size_t peers = 0;  // the other homes of those shards
   size_t peers_reachable = 0;
   size_t entries_waiting = 0;   // accepted here, and not yet saved
@@ -52,6 +53,10 @@ class Replica {
   // accepted. With no sites, a word that went no further is taken back.
   Result<> write_off(std::span<const SiteId> sites, std::optional<WallTime> loss_accepted = {});
 
+  // Without this, closed days are copied as rows. The driver gives each errand to run_errand(), and ends it
+  // whatever the outcome, in a later call.
+  void send_errands_to(std::function<void(const Errand&)> driver) { context_.errand_driver = std::move(driver); }
+
   // It only carries the relays' times to each other.
   void set_clock(std::function<WallTime(Instant)> wall) { context_.wall = std::move(wall); }
   std::map<SiteId, WallTime> take_peers_times() { return roster_.take_times(); }
@@ -62,6 +67,7 @@ class Replica {
   void use_store(StoreJob job, Context::Continuation next) {
     context_.submit(std::move(job), std::move(next));
   }
+  void end_errand(uint64_t id) { context_.end_errand(id); }
   void receive(SiteId from, ByteView bytes, Instant now);
   void tick(Instant now);
   Instant next_wakeup() const;  // may be past
@@ -95,6 +101,7 @@ class Replica {
   void on_hello(SiteId from, const Message& message, const Hello& hello);
   void on_news(const News& news);
   bool in_our_epoch(SiteId from, const Message& message, Shard shard);
+  ShardSet voting() const;
   void on_write(SiteId from, Write write, EpochNumbers epochs);
   void gather_vote(SiteId to, WriteId id, const ShardSet& shards);
   void send_vote(SiteId to, Vote vote);
@@ -111,6 +118,7 @@ class Replica {
   void remember();
   void publish();
   Result<Answer> vouch(const Question& question) const;
+  Result<> write(const Question& question) const;
 
   Store& store_;
   Context context_;

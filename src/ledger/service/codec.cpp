@@ -1,6 +1,7 @@
 #include "ledger/service/codec.h"
 
 #include "ledger/query/bill.h"
+#include "ledger/query/transfer.h"
 
 namespace sidelink::ledger {
 namespace {
@@ -28,6 +29,32 @@ std::optional<Id> get_optional(ByteReader& in) {
   return in.get<uint8_t>() != 0 ? std::optional(in.get<Id>()) : std::nullopt;
 }
 
+void put_content(ByteWriter& out, ByteView content) {
+  out.put_varint(content.size());
+  out.put_bytes(content);
+}
+
+Bytes get_content(ByteReader& in) {
+  const ByteView content = in.get_bytes(in.get_varint());
+  return {content.begin(), content.end()};
+}
+
+void put_file_part(ByteWriter& out, const Question& question) {
+  out.put_varint(question.extent.offset);
+  out.put_varint(question.extent.bytes);
+  if (question.want == Question::Want::kPut) put_content(out, *question.content);
+}
+
+void get_file_part(ByteReader& in, Question& question) {
+  question.extent = {in.get_varint(), in.get_varint()};
+  const bool puts = question.want == Question::Want::kPut;
+  if (puts) question.content = std::make_shared<const Bytes>(get_content(in));
+  const size_t files = question.filter.closed.size();
+  if (files > kFilesAskedMax || (puts && files != 1) ||
+      std::max(question.extent.offset, question.extent.bytes) > kDayFileBytesMax)
+    in.reject();
+}
+
 }  // namespace
 
 std::string encode(const Question& question) {
@@ -50,6 +77,7 @@ std::string encode(const Question& question) {
   const Grouping& by = question.grouping;
   for (const bool field : {by.car, by.stream, by.site, by.day, by.month, question.live_apart})
     out.put(static_cast<uint8_t>(field));
+  if (question.is_about_files()) put_file_part(out, question);
   if (question.want == Question::Want::kWrite) put_rows(out, question.rows);
   for (const RowKey& key : question.car_days) put_key(out, key, {}, Level::kCar);
   return {bytes.begin(), bytes.end()};
@@ -73,6 +101,7 @@ Result<Question> decode_question(std::string_view body) {
   Grouping& by = question.grouping;
   for (bool* field : {&by.car, &by.stream, &by.site, &by.day, &by.month, &question.live_apart})
     *field = in.get<uint8_t>() != 0;
+  if (question.is_about_files()) get_file_part(in, question);
   if (question.want == Question::Want::kWrite) question.rows = get_rows(in);
   if (std::ranges::any_of(question.rows, [&](const Row& row) { return row.key.shard() != question.shard; }))
     in.reject();
@@ -82,7 +111,7 @@ Result<Question> decode_question(std::string_view body) {
       in.reject();
     question.car_days.push_back(key);
   }
-  if (!in.finished() || question.want > Question::Want::kCars || question.car_days.size() > kCarDaysMax)
+  if (!in.finished() || question.want > Question::Want::kPut || question.car_days.size() > kCarDaysMax)
     return fail("the question is malformed");
   if (question.want == Question::Want::kRows && question.car_days.empty())
     return fail("a question for entries must name their cars and days");
@@ -130,6 +159,10 @@ std::string encode(const Answer& answer) {
     for (const BillLine& line : lines) put_line(out, line);
     before = summary.key;
   }
+  out.put_varint(answer.files.size());
+  for (const DayLabel& label : answer.files) put_label(out, label);
+  out.put_varint(answer.contents.size());
+  for (const Bytes& content : answer.contents) put_content(out, content);
   // The count tells a whole answer from one that was cut short between two rows.
   out.put_varint(answer.rows.size());
   put_rows(out, answer.rows);
@@ -154,6 +187,8 @@ Result<Answer> decode_answer(std::string_view body) {
     for (uint64_t lines = in.get_varint(); lines > 0 && in.ok(); --lines)
       car_day.lines.push_back(get_line(in));
   }
+  for (uint64_t count = in.get_varint(); count > 0 && in.ok(); --count) answer.files.push_back(get_label(in));
+  for (uint64_t count = in.get_varint(); count > 0 && in.ok(); --count) answer.contents.push_back(get_content(in));
   const uint64_t rows = in.get_varint();
   answer.rows = get_rows(in);
   if (!in.finished() || answer.rows.size() != rows) return fail("its answer is malformed");

@@ -6,7 +6,7 @@
 namespace sidelink::ledger {
 
 // The paths carry the format's version.
-inline constexpr const char* kBatchPath = "/v5/ledger";
+inline constexpr const char* kBatchPath = "/v6/ledger";
 inline constexpr const char* kStatusPath = "/v1/status";
 inline constexpr const char* kWriteOffPath = "/v3/write-off";
 inline constexpr const char* kVouchPath = "/v1/vouch";  // see voucher.h
@@ -14,6 +14,8 @@ inline constexpr const char* kVouchedPath = "/v1/vouched";
 inline constexpr const char* kDeliveryPath = "/v1/delivery";  // see fleet/depot.h
 inline constexpr const char* kBodyType = "application/octet-stream";
 inline constexpr size_t kQuestionBytesMax = 4096 + std::max(kCarDaysMax * kKeyBytes, kWriteBytesMax);
+// A file is put in pieces of at most this size; see arrivals.h.
+inline constexpr size_t kPieceBytesMax = 8 << 20;
 
 // An operator's word that a relay is to catch up without these sites.
 struct WriteOff {

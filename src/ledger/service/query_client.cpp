@@ -89,12 +89,8 @@ class QueryClient::Session {
     const auto found = sites_.find(id);
     if (found == sites_.end()) return fail("it is not in the city file");
     Lane& lane = found->second;
-    const auto send_all = [&](std::span<const std::string_view> questions) { return send(id, questions); };
     for (;; std::this_thread::sleep_for(kMovePause)) {
-      Result<Answer> answer =
-          lane.batcher
-              .ask(encode(question), send_all, question.want == Question::Want::kWrite, uplink_.room())
-              .and_then(decode_answer);
+      Result<Answer> answer = question.want == Question::Want::kPut ? put(id, question) : ask_once(id, question);
       if (answer && !answer->referral && question.outgrown &&
           ignorant_since(id) > *question.outgrown + kRounding)
         return fail(
@@ -130,6 +126,7 @@ class QueryClient::Session {
   struct Lane {
     Batcher batcher;
     std::mutex mutex;
+    std::mutex putting;
     std::array<std::atomic<bool>, kShards> has_answered{};
     std::array<std::atomic<int>, kShards> pauses{};
     std::once_flag status_read;
@@ -141,6 +138,27 @@ class QueryClient::Session {
     std::chrono::steady_clock::time_point next_try;
     std::chrono::steady_clock::time_point answered;
   };
+
+  Result<Answer> ask_once(SiteId id, const Question& question) {
+    const auto send_all = [&](std::span<const std::string_view> questions) { return send(id, questions); };
+    return sites_.at(id)
+        .batcher.ask(encode(question), send_all, question.writes(), uplink_.room())
+        .and_then(decode_answer);
+  }
+
+  // Large files go one at a time, since the relay holds their pieces in memory.
+  Result<Answer> put(SiteId id, Question piece) {
+    const std::shared_ptr<const Bytes> file = piece.content;
+    std::unique_lock lock(sites_.at(id).putting, std::defer_lock);
+    if (file->size() > std::min(uplink_.room(), kWriteBytesMax)) lock.lock();
+    for (ByteView left = *file;;) {
+      const ByteView part = left.first(std::min({left.size(), uplink_.room(), kPieceBytesMax}));
+      piece.extent = {file->size() - left.size(), file->size()};
+      piece.content = std::make_shared<const Bytes>(part.begin(), part.end());
+      left = left.subspan(part.size());
+      if (Result<Answer> answer = ask_once(id, piece); !answer || left.empty()) return answer;
+    }
+  }
 
   // When the relay started, if its city file is older than ours.
   WallTime ignorant_since(SiteId id) {
@@ -275,7 +293,7 @@ Layout QueryClient::layout() const {
 AskSite QueryClient::ask() const {
   return [session = std::make_shared<Session>(*this), asker = identity_.credential](
              SiteId site, const Question& question) {
-    const bool copies = asker.role == wire::Role::kReader && !is_open_to_reader(asker.id, question);
+    const bool copies = asker.role == wire::Role::kReader && !question.is_about_files() && !is_open_to_reader(asker.id, question);
     return copies ? session->copy_to(site, question).and_then(decode_answer) : session->ask(site, question);
   };
 }

@@ -9,6 +9,7 @@
 #include "base/parallel.h"
 #include "base/quota.h"
 #include "http/server.h"
+#include "ledger/service/arrivals.h"
 #include "ledger/service/codec.h"
 #include "ledger/service/tls.h"
 #include "ledger/service/voucher.h"
@@ -40,8 +41,10 @@ http::Response refuse(int status, const std::string& reason) { return {status, r
 
 Result<Question> question_from(const wire::Credential& asker, std::string_view body) {
   Result<Question> question = decode_question(body);
-  if (question && asker.role != wire::Role::kOperator && !is_open_to_reader(asker.id, *question))
-    return fail("{}", kOnlyReads);
+  if (!question || asker.role == wire::Role::kOperator) return question;
+  if (asker.role == wire::Role::kRelay && (!question->is_about_files() || question->writes()))
+    return fail("another relay may only fetch files");
+  if (!is_open_to_reader(asker.id, *question)) return fail("{}", kOnlyReads);
   return question;
 }
 
@@ -97,6 +100,10 @@ struct QueryServer::State {
            trust().accepts(credential, wall_time_now());
   }
 
+  bool may_fetch(const wire::Credential& credential) {
+    return credential.role == wire::Role::kRelay && trust().accepts(credential, wall_time_now());
+  }
+
   // A relay that was down during a rotation can learn of the new key only from those that it has signed.
   bool may_deliver(const wire::Credential& credential, const X509* shown) {
     return options.deliver &&
@@ -120,6 +127,8 @@ struct QueryServer::State {
       if (!reply) return refuse(kBadRequest, reply.error().message);
       return {.body = std::move(*reply), .type = kBodyType};
     }
+    if (credential && request.method == "POST" && request.path == kBatchPath && may_fetch(*credential))
+      return answer_batch(*credential, request.body);
     const Result<> current = options.catch_up ? options.catch_up(request.path == kWriteOffPath) : Result<>();
     if (!credential || !may_ask(*credential)) return refuse(kForbidden, "the credential is no longer valid");
     if (!current) return refuse(kUnavailable, current.error().message);
@@ -147,7 +156,7 @@ struct QueryServer::State {
     return {.body = std::move(*body), .type = kBodyType};
   }
 
-  http::Response answer_batch(const wire::Credential& asker, std::string_view batch) const {
+  http::Response answer_batch(const wire::Credential& asker, std::string_view batch) {
     const Result<std::vector<Result<std::string>>> parts = decode_parts(batch);
     if (!parts) return refuse(kBadRequest, parts.error().message);
     // The writes go first and side by side, so that one sync carries them all.
@@ -157,7 +166,7 @@ struct QueryServer::State {
          std::span(*parts).first(std::min(parts->size(), kBatchQuestionsMax))) {
       Result<Question> question =
           part.and_then([&](std::string_view body) { return question_from(asker, body); });
-      const bool writes = question && question->want == Question::Want::kWrite;
+      const bool writes = question && question->writes();
       if (writes && ++write_count > kShards) break;
       bodies.push_back(std::async(
           writes ? std::launch::async : std::launch::deferred, [this, question = std::move(question)] {
@@ -173,17 +182,22 @@ struct QueryServer::State {
     return {.body = std::move(reply), .type = kBodyType};
   }
 
-  Result<std::string> body_for(const Question& question) const {
+  Result<std::string> body_for(Question question) {
+    if (question.want == Question::Want::kPut) {
+      const Result<bool> whole = arrivals.join(question, Instant{std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch())});
+      if (whole != true) return whole.map([](bool) { return encode(Answer{}); });
+    }
     Result<std::string> body = options.answer(question).map([](const Answer& made) { return encode(made); });
-    if (body && body->size() >= kLargeBytes) malloc_trim(0);
+    if (body && body->size() >= kLargeBytes && !question.is_about_files()) malloc_trim(0);
     return body;
   }
 
   std::mutex mutex;  // guards the trust, the identity and the certificate
   Options options;
   Certificate certificate;
+  Arrivals arrivals;
   const Admit admit = [this](const wire::Credential& credential, const X509* shown) {
-    return may_ask(credential) || may_deliver(credential, shown) || may_catch_up(credential);
+    return may_ask(credential) || may_fetch(credential) || may_deliver(credential, shown) || may_catch_up(credential);
   };
   std::unique_ptr<http::Server> server;
 };
@@ -201,7 +215,7 @@ Result<std::unique_ptr<QueryServer>> QueryServer::start(Options options) {
   };
   auto server = http::Server::open(
       {.listen = shared.options.listen,
-       .body_bytes_max = kQuestionBytesMax,
+       .body_bytes_max = kQuestionBytesMax + kPieceBytesMax,
        .answer = [&shared](const http::Request& request) { return shared.answer(request); },
        .refuse = refuse,
        .set_up_tls = set_up_tls,

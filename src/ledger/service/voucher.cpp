@@ -56,7 +56,7 @@ Result<Question> open_voucher(std::string_view voucher, const wire::Trust& trust
 }
 
 bool is_open_to_reader(uint32_t reader, const Question& question) {
-  return std::ranges::all_of(question.rows, [&](const Row& row) {
+  return question.want != Question::Want::kPut && std::ranges::all_of(question.rows, [&](const Row& row) {
     const uint32_t name = stamp_name(row.key);
     return is_stamp(row.key) && name == name_for_reader(reader, name) && row.payload.empty();
   });

@@ -44,6 +44,12 @@ class RelayProcess {
   void set_identity(const wire::Identity& identity);
   void set_gate(const PauseGate& gate);  // it takes effect after the calls above that came before it
 
+  void send_errands_to(std::function<void(const ledger::Errand&)> driver) { core_->send_errands_to(std::move(driver)); }
+  void end_errand(uint64_t id) {
+    core_->end_errand(id);
+    wake();
+  }
+
   // Sends its cars elsewhere, ends its intake, collects the last counts and saves them. `done` is called
   // within 4.7 s.
   void stop(std::function<void(Counts)> done);

@@ -164,6 +164,8 @@ Result<> RelayService::start_core() {
       RelayProcess::start(loop_, clock_, port_->front(), std::move(core), *store_, std::move(*workers));
   if (!process) return fail("{}: {}", config_.member.city.string(), process.error().message);
   process_ = std::move(*process);
+  errands_.emplace(*store_, [this](uint64_t id) { loop_.post([this, id] { process_->end_errand(id); }); });
+  process_->send_errands_to([this](const ledger::Errand& errand) { errands_->add(errand, member_files_); });
   load_checked_cars();
   samples_.fill(sample());
   return {};
@@ -237,6 +239,8 @@ Result<> RelayService::start_servers() {
 void RelayService::close(const std::function<void(const char*)>& awaits) {
   awaits("a query");
   queries_.reset();
+  awaits("another relay's files");
+  errands_.reset();
   awaits("the disk");
   month_->leave_store();
   data_disk_.finish();

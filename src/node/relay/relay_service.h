@@ -11,6 +11,7 @@
 #include "node/relay/car_census.h"
 #include "node/relay/deliveries.h"
 #include "node/relay/disk_job.h"
+#include "node/relay/errand_runner.h"
 #include "node/relay/folder_mark.h"
 #include "node/relay/ledger_alarms.h"
 #include "node/relay/month_reader.h"
@@ -104,6 +105,7 @@ class RelayService {
   std::optional<FilteredPort> port_;
   std::unique_ptr<ledger::Store> store_;
   std::unique_ptr<RelayProcess> process_;
+  std::optional<ErrandRunner> errands_;
   std::array<Sample, 2> samples_;  // the older first
   RecentCounts recent_;
   ClockMonitor clock_monitor_;

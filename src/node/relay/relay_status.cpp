@@ -24,6 +24,8 @@ void add_ledger_metrics(Metrics& out, const ledger::LedgerStatus& ledger) {
   out.gauge("ledger_shards", "Shards at home here", ledger.shards);
   out.gauge("ledger_shards_caught_up", "Shards for which this relay votes and answers",
             ledger.shards_caught_up);
+  out.gauge("ledger_shards_voting_early", "Shards for which it votes while it fetches their closed days",
+            ledger.shards_voting_early);
   out.gauge("ledger_peers", "The other homes of its shards", ledger.peers);
   out.gauge("ledger_peers_reachable", "Those of them that it reaches", ledger.peers_reachable);
   out.gauge("ledger_entries_waiting", "Entries accepted and not yet saved", ledger.entries_waiting);
@@ -84,6 +86,9 @@ Result<> RelayService::readiness() const {
   if (!ledger.missing.empty())
     return fail("it cannot catch up without site {}", fmt::join(numbers_of(ledger.missing), " and site "));
   if (ledger.peers > 0 && ledger.peers_reachable == 0) return fail("it reaches no other relay");
+  if (ledger.shards_voting_early > 0)
+    return fail("catching up; it votes in {} of {} shards, and is fetching closed days",
+                ledger.shards_caught_up + ledger.shards_voting_early, ledger.shards);
   if (!ledger.ready()) return fail("catching up");
   if (ledger.shards_stalled > 0)
     return fail("its cars' bytes cannot be saved in {} shards, whose homes make no majority",
@@ -190,6 +195,7 @@ Metrics RelayService::metrics() const {
   out.gauge("ledger_shards_in_doubt", "Shards with a loss whose last day has yet to be named",
             shards_in_doubt_);
   out.gauge("ledger_disk_stuck", "Whether a write to its disk has gone on for over 5 s", !store_->timely());
+  out.counter("ledger_fetched_bytes", "Bytes fetched in bulk from other homes", errands_->bytes_fetched());
   add_ledger_metrics(out, process_->core().ledger_status());
   return out;
 }
