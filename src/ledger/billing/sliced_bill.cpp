@@ -3,6 +3,7 @@
 #include <map>
 #include <mutex>
 
+#include "ledger/query/day_lines.h"
 #include "ledger/query/in_flight.h"
 #include "ledger/query/late_entries.h"
 #include "ledger/query/manifests.h"
@@ -27,7 +28,7 @@ struct Slice {
 // and if none answers, the read that follows says why.
 template <typename Key>
 std::map<Key, uint64_t> weigh(const Layout& layout, Question question, const AskSite& ask,
-                              Key (*key_of)(const RowKey&)) {
+                              Key (*key_of)(const RowKey&), bool open_days_only = false) {
   const Grouping& by = question.grouping;
   const bool detailed = by.stream || question.filter.stream;
   const uint64_t car_day_lines_max = detailed ? UINT64_MAX : (by.site ? layout.sites().size() : 1);
@@ -35,7 +36,8 @@ std::map<Key, uint64_t> weigh(const Layout& layout, Question question, const Ask
   std::map<Key, uint64_t> lines;
   for (const Section section :
        {Section::kEntries, Section::kStatements, Section::kOldDetails, Section::kDetails, Section::kLegs}) {
-    if (section > Section::kStatements && !detailed) continue;
+    if ((section > Section::kStatements && !detailed) || (section != Section::kEntries && open_days_only))
+      continue;
     question.filter.section = section;
     const Epoch& epoch = layout.epoch(question.shard);
     const std::span<const SiteId> homes = epoch.homes;
@@ -51,19 +53,47 @@ std::map<Key, uint64_t> weigh(const Layout& layout, Question question, const Ask
   return lines;
 }
 
+bool has_one_line_a_day(const Question& question) {
+  return !question.grouping.stream && !question.grouping.site && !question.filter.stream;
+}
+
+// If the shard need not be weighed.
+std::optional<Slice> only_slice(const Question& question, uint64_t slice_lines) {
+  const Filter& filter = question.filter;
+  if (!has_one_line_a_day(question)) return std::nullopt;
+  if (filter.car) return Slice{};
+  if (filter.day_last - filter.day_first >= kShortPeriod) return std::nullopt;
+  return Slice{.lines = std::max(kCarsGuessed * ((filter.day_last - filter.day_first).count() + 1),
+                                 kSlicesAtOnce * slice_lines / kBulkThreads),
+               .weighed = false};
+}
+
+// Whether the days' files give few lines, however many cars and days they have.
+bool files_sum_it_up(const Question& question) {
+  const Grouping& by = question.grouping;
+  return !by.stream && !question.filter.stream && !question.filter.car &&
+         (!by.car || (!by.site && !by.day && !by.month));
+}
+
+// Says whether those were all of the closed days.
+Result<bool> read_files_ahead(const Layout& layout, const Question& question, const AskSite& ask,
+                              WholeStatements& whole, const LineSink& take) {
+  return read_closed_days(layout, question.shard, ask).and_then([&](const ClosedDays& days) {
+    std::vector<Proposal> left = days.standing(question.filter.day_first, question.filter.day_last);
+    for (const Proposal& each : left) whole.billed.insert(each.id());
+    const std::vector<BillLine> lines = read_filed_lines(layout, question, left, ask);
+    for (const Proposal& each : left) whole.billed.erase(each.id());
+    return take(lines).map([&] { return left.empty(); });
+  });
+}
+
 // The slices cover every car's number, including those that the weighing missed.
 std::vector<Slice> plan_slices(const Layout& layout, const Question& question, const AskSite& ask,
-                               uint64_t slice_lines) {
-  const Filter& filter = question.filter;
+                               uint64_t slice_lines, bool open_days_only) {
+  if (const std::optional<Slice> only = only_slice(question, slice_lines)) return {*only};
   std::vector<Slice> slices(1);
-  const bool one_line_a_day = !question.grouping.stream && !question.grouping.site && !filter.stream;
-  if (one_line_a_day && filter.car) return slices;
-  if (one_line_a_day && filter.day_last - filter.day_first < kShortPeriod)
-    return {{.lines = std::max(kCarsGuessed * ((filter.day_last - filter.day_first).count() + 1),
-                               kSlicesAtOnce * slice_lines / kBulkThreads),
-             .weighed = false}};
   for (const auto& [car, lines] : weigh(
-           layout, question, ask, +[](const RowKey& key) { return to_entry_key(key).car; })) {
+           layout, question, ask, +[](const RowKey& key) { return to_entry_key(key).car; }, open_days_only)) {
     if (slices.back().lines > 0 && slices.back().lines + lines > slice_lines) {
       slices.back().last = CarId{raw(car) - 1};
       slices.push_back({.first = car});
@@ -134,14 +164,18 @@ Result<> read_bill_in_slices(const Layout& layout, const Filter& filter, const G
   InFlight in_flight(kSlicesAtOnce * slice_lines);
   return for_each_shard("reading the bill", filter, threads, [&](Shard shard) -> Result<> {
     Question question{layout.fingerprint(), shard, filter, grouping};
-    std::optional<WholeStatements> whole(std::in_place);
+    WholeStatements whole;
+    Result<bool> all_filed = false;
+    if (files_sum_it_up(question) && !only_slice(question, slice_lines))
+      all_filed = read_files_ahead(layout, question, ask, whole, take_in_turn);
+    if (!all_filed) return fail(all_filed.error());
     const PartReader read = [&](const Question& part, uint64_t lines) {
       return in_flight.hold_during(
-          lines, [&] { return read_shard_bill(layout, part, ask, &*whole).and_then(take_in_turn); });
+          lines, [&] { return read_shard_bill(layout, part, ask, &whole).and_then(take_in_turn); });
     };
-    for (const Slice& slice : plan_slices(layout, question, ask, slice_lines)) {
+    for (const Slice& slice : plan_slices(layout, question, ask, slice_lines, *all_filed)) {
       // The last slice weighs anew, in case more disks than the ledger covers were lost since the first.
-      if (slice.last == Slice{}.last) whole.emplace();
+      if (slice.last == Slice{}.last) whole.forget_checks();
       question.filter.car_first = slice.first;
       question.filter.car_last = slice.last;
       const Result<> done = slice.weighed && slice.lines > slice_lines

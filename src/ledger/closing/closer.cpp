@@ -2,15 +2,21 @@
 
 #include <set>
 
+#include "ledger/query/day_lines.h"
 #include "ledger/query/found_stamps.h"
+#include "ledger/query/in_flight.h"
 #include "ledger/query/late_entries.h"
 #include "ledger/query/losses.h"
 #include "ledger/query/manifests.h"
 #include "ledger/query/packing.h"
 #include "ledger/query/read.h"
+#include "ledger/query/transfer.h"
 
 namespace sidelink::ledger {
 namespace {
+
+// A shard's day is packed in memory, where a car takes about 10 kB.
+constexpr uint64_t kCarsPackedAtOnce = 50'000;
 
 // One try at closing, under one ballot.
 class Attempt {
@@ -85,9 +91,11 @@ class Attempt {
       Result<> ready;
       if (proposal.statement == 0) {
         proposal = {proposal.day, ballot_, Manifest{.made = now_, .basis = known_.basis()}};
-        ready =
-            write_statement(proposal.day, std::ranges::equal_range(*car_days, proposal.day, {}, &RowKey::day),
-                            proposal.manifest->weight);
+        static InFlight packing(kCarsPackedAtOnce);
+        const std::span<const RowKey> cars =
+            std::ranges::equal_range(*car_days, proposal.day, {}, &RowKey::day);
+        ready = packing.hold_during(cars.size(),
+                                    [&] { return write_statement(proposal.day, cars, *proposal.manifest); });
       } else {
         ready = check_statements(layout_, shard_, {proposal}, ask_);
       }
@@ -151,7 +159,7 @@ class Attempt {
         });
   }
 
-  Result<> write_statement(Day day, std::span<const RowKey> car_days, uint64_t& weight) {
+  Result<> write_statement(Day day, std::span<const RowKey> car_days, Manifest& manifest) {
     const Question question{layout_.fingerprint(), shard_, {day, day}};
     LateEntriesByCar late;
     Result<> read = read_late_entries(layout_, question, known_, ask_, late);
@@ -164,23 +172,22 @@ class Attempt {
       std::ranges::move(pack(car, id, entries, std::move(late[car])), std::back_inserter(packed));
       late.erase(car);
     };
-    const auto flush = [&] {
-      normalize(packed);
-      for (const Row& row : packed) weight += row.key.section() == Section::kLegs ? 0 : weight_of(row);
-      return write_rows(layout_, shard_, std::exchange(packed, {}), ask_);
-    };
     const auto take = [&](std::span<const Row> rows) {
       for_each_branch(rows, Level::kCar, [&](std::span<const Row> entries) {
         add(to_entry_key(entries.front().key).car, entries);
       });
-      return flush();
+      return Result<>();
     };
     std::vector<Row> held_by_the_legs;
-    return merge_rows(layout_, {layout_.fingerprint(), shard_}, car_days, ask_, take, &held_by_the_legs)
-        .and_then([&] {
-          while (!late.empty()) add(late.begin()->first, {});
-          return flush();
-        });
+    read = merge_rows(layout_, {layout_.fingerprint(), shard_}, car_days, ask_, take, &held_by_the_legs);
+    while (!late.empty()) add(late.begin()->first, {});
+    if (!read || packed.empty()) return read;
+    normalize(packed);
+    Bytes file = pack_day(shard_, id, std::exchange(packed, {}));
+    const DayLabel label = DayFile::view(file).value().label();
+    manifest.weight = label.weight;
+    manifest.hash = label.hash;
+    return put_file(layout_, shard_, id, std::move(file), ask_);
   }
 
   const Layout& layout_;

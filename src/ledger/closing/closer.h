@@ -2,7 +2,7 @@
 // Lamport, 2003) over them, once for each day:
 //
 //   prepare  write a ballot higher than any seen, and read the others
-//   propose  take the statement accepted in the highest ballot; if there is none, make one and write it
+//   propose  take the statement accepted in the highest ballot; if there is none, make one, and put its file
 //   accept   write which statement that is, and read the others
 //   decide   unless either read showed a higher ballot, write that it is decided
 //

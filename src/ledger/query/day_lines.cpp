@@ -1,7 +1,12 @@
 #include "ledger/query/day_lines.h"
 
+#include <absl/container/flat_hash_map.h>
+
+#include <set>
+
 #include "ledger/query/bill.h"
 #include "ledger/query/packing.h"
+#include "ledger/query/transfer.h"
 
 namespace sidelink::ledger {
 namespace {
@@ -19,6 +24,95 @@ SumRows summing_by(bool car) {
     }
     return part;
   };
+}
+
+// Adds up such parts of many days, far faster than a Bill would.
+class Sums {
+ public:
+  explicit Sums(bool by_car) : by_car_(by_car) {}
+
+  void add(ByteView part, uint64_t first, uint64_t last) {
+    BillLine line;
+    uint64_t number = 0;
+    for (ByteReader in(part); in.remaining() > 0;) {
+      number += in.get_varint();
+      get_figures(in, line);
+      if (first <= number && number <= last) add_figures(sum_for(number), line);
+    }
+  }
+
+  void move_to(Bill& bill, Day day) {
+    for (BillLine& line : lines_) {
+      line.day = day;
+      bill.add(line);
+    }
+    lines_.clear();
+    places_.clear();
+  }
+
+ private:
+  BillLine& sum_for(uint64_t number) {
+    const auto [place, is_new] = places_.try_emplace(number, lines_.size());
+    if (!is_new) return lines_[place->second];
+    return lines_.emplace_back(by_car_ ? BillLine{.car = static_cast<CarId>(number)}
+                                       : BillLine{.site = static_cast<SiteId>(number)});
+  }
+
+  bool by_car_;
+  std::vector<BillLine> lines_;
+  absl::flat_hash_map<uint64_t, size_t> places_;
+};
+
+// Reads the smallest part of each file that has the question's lines.
+class FileReader {
+ public:
+  explicit FileReader(const Question& question)
+      : filter_(question.filter),
+        by_(question.grouping),
+        first_(filter_.car.value_or(filter_.car_first)),
+        last_(filter_.car.value_or(filter_.car_last)),
+        needs_cars_(by_.car || filter_.car || filter_.sliced()),
+        bill_(by_, filter_.site),
+        sums_(needs_cars_) {}
+
+  Result<> add(const DayFile& file) {
+    const Day day = file.label().day();
+    if (by_.day || (by_.month && first_of_month(day) != first_of_month(day_))) sums_.move_to(bill_, day_);
+    day_ = day;
+    if (!needs_cars_)
+      return file.sites().map([&](const Bytes& part) {
+        sums_.add(part, raw(filter_.site.value_or(SiteId{})), filter_.site ? raw(*filter_.site) : UINT64_MAX);
+      });
+    if (!by_.site && !filter_.site)
+      return file.totals(first_, last_, [&](ByteView part) { sums_.add(part, raw(first_), raw(last_)); });
+    const auto key_of = [&](CarId car) {
+      return car_day_key(file.label().shard, Section::kStatements, day, car);
+    };
+    return file.scan({key_of(first_), branch(key_of(last_), Level::kCar).last}, [&](const Row& row) {
+      bill_.add(row);
+      return true;
+    });
+  }
+
+  std::vector<BillLine> take() {
+    sums_.move_to(bill_, day_);
+    return bill_.take();
+  }
+
+ private:
+  const Filter& filter_;
+  const Grouping& by_;
+  const CarId first_;
+  const CarId last_;
+  const bool needs_cars_;
+  Bill bill_;
+  Sums sums_;
+  Day day_{};  // of those
+};
+
+// A restore gives an earlier release's statement a manifest from the rows that its backup has.
+bool has_closers_manifest(const Proposal& statement) {
+  return statement.manifest && (statement.manifest->basis != 0 || statement.manifest->made != WallTime{});
 }
 
 }  // namespace
@@ -47,9 +141,52 @@ bool is_whole(const Proposal& statement, std::span<const Row> rows) {
 }
 
 bool proves(const DayLabel& label, const Proposal& statement) {
-  return label.statement == statement.id() && statement.manifest &&
-         label.weight == statement.manifest->weight &&
-         label.hash == statement.manifest->hash.value_or(label.hash);
+  const Manifest manifest = statement.manifest.value_or(Manifest{});
+  return label.statement == statement.id() && has_closers_manifest(statement) &&
+         label.weight == manifest.weight && label.hash == manifest.hash.value_or(label.hash);
+}
+
+Result<Answer> answer_from_files(const RowSource& store, const Question& question) {
+  Answer answer;
+  FileReader reader(question);
+  for (const StreamId statement : question.filter.closed) {
+    const Result<DayFile> file = store.day_file(question.shard, statement);
+    if (!file) continue;
+    if (const Result<> read = reader.add(*file); !read) {
+      store.doubt_day_file(question.shard, statement);
+      return fail("its file of {} is damaged: {}", to_string(day_of(statement)), read.error().message);
+    }
+    answer.files.push_back(file->label());
+  }
+  answer.car_days.push_back({.lines = reader.take()});
+  return answer;
+}
+
+std::vector<BillLine> read_filed_lines(const Layout& layout, Question question,
+                                       std::vector<Proposal>& statements, const AskSite& ask) {
+  std::erase_if(statements, [](const Proposal& each) {
+    return has_closers_manifest(each) && each.manifest->weight == 0;
+  });
+  question.want = Question::Want::kStated;
+  question.filter.closed.clear();
+  for (const Proposal& each : statements) {
+    if (has_closers_manifest(each)) question.filter.closed.push_back(each.id());
+  }
+  if (question.filter.closed.empty()) return {};
+  std::vector<BillLine> lines;
+  // The first answer will do, since the homes that are asked last may be silent.
+  std::ignore = ask_any_home(layout, question, ask, [&](Answer& answer) {
+    std::vector<Proposal> left;
+    auto file = answer.files.begin();
+    for (const Proposal& each : statements)
+      file != answer.files.end() && proves(*file, each) ? void(++file) : left.push_back(each);
+    if (file == answer.files.end() && answer.car_days.size() == 1) {
+      statements = std::move(left);
+      lines = std::move(answer.car_days.front().lines);
+    }
+    return Result<>();
+  });
+  return lines;
 }
 
 }  // namespace sidelink::ledger

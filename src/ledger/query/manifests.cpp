@@ -1,6 +1,36 @@
 #include "ledger/query/manifests.h"
 
+#include "ledger/query/day_lines.h"
+
 namespace sidelink::ledger {
+namespace {
+
+// Takes out those of which a majority has the file.
+Result<> drop_filed(const Layout& layout, Shard shard, std::vector<Proposal>& statements,
+                    const AskSite& ask) {
+  if (statements.empty()) return {};
+  const auto [first, last] = std::ranges::minmax(statements, {}, &Proposal::day);
+  const Question have{layout.fingerprint(), shard, {first.day, last.day}, {}, Question::Want::kHave};
+  return ask_majority(layout, have, ask).map([&](const std::vector<Answer>& answers) {
+    std::erase_if(statements, [&](const Proposal& each) {
+      return std::ranges::all_of(answers, [&](const Answer& answer) {
+        const auto file = std::ranges::lower_bound(answer.files, each.id(), {}, &DayLabel::statement);
+        return file != answer.files.end() && proves(*file, each);
+      });
+    });
+  });
+}
+
+}  // namespace
+
+Question about_statements(Question question, std::span<const Proposal> statements) {
+  Filter& filter = question.filter;
+  filter.section = Section::kStatements;
+  std::tie(filter.day_first, filter.day_last) = std::pair(statements.front().day, statements.back().day);
+  filter.closed.resize(statements.size());
+  std::ranges::transform(statements, filter.closed.begin(), &Proposal::id);
+  return question;
+}
 
 Result<std::vector<uint64_t>> weigh_statements(const Layout& layout, Shard shard,
                                                std::span<const Proposal> statements, const AskSite& ask) {
@@ -35,6 +65,7 @@ Result<> check_statements(const Layout& layout, Shard shard, std::vector<Proposa
                           const AskSite& ask) {
   const auto weight_due = [](const Proposal& each) { return each.manifest.value_or(Manifest{}).weight; };
   std::erase_if(statements, [&](const Proposal& each) { return weight_due(each) == 0; });
+  if (Result<> asked = drop_filed(layout, shard, statements, ask); !asked) return asked;
   const Result<std::vector<uint64_t>> weights = weigh_statements(layout, shard, statements, ask);
   if (!weights) return fail(weights.error());
   for (size_t i = 0; i < statements.size(); ++i) {

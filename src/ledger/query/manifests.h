@@ -3,7 +3,7 @@
 // A ballot can reach a majority before its statement does, and a missing statement looks just like an empty
 // one. So the ballot carries the weight of the statement's lines and late entries. Rows are only ever added
 // to a statement, and each adds weight. Its legs are too large to weigh for each bill, and are checked
-// against its lines.
+// against its lines. A day's file has its weight on its label, and need not be weighed.
 #pragma once
 
 #include <set>
@@ -20,11 +20,19 @@ Result<std::vector<uint64_t>> weigh_statements(const Layout& layout, Shard shard
 Result<> check_statements(const Layout& layout, Shard shard, std::vector<Proposal> statements,
                           const AskSite& ask);
 
+// The question, about only the lines of those statements. They ascend, and there is one at least.
+Question about_statements(Question question, std::span<const Proposal> statements);
+
 // Weighing reads all of a shard's cars, so the slices of one bill share what they have weighed.
 class WholeStatements {
  public:
   // As check_statements(), for those that have not passed yet. All calls are about one shard.
   Result<> check(const Layout& layout, Shard shard, std::vector<Proposal> statements, const AskSite& ask);
+
+  void forget_checks() { passed_.clear(); }  // while no slice is being read
+
+  // Their lines were read ahead of the slices, which leave them out, and fail unless they still stand.
+  std::set<StreamId> billed;
 
  private:
   std::mutex mutex_;

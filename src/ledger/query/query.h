@@ -96,7 +96,18 @@ struct Question {
   Filter filter;
   Grouping grouping;
   // kCars is quick, and only a guide: it gives no digests, and may lack the last seconds' cars.
-  enum class Want : uint8_t { kDigests, kLines, kRows, kWrite, kCars, kHave, kGet, kPut } want = Want::kLines;
+  // kStated is in day_lines.h.
+  enum class Want : uint8_t {
+    kDigests,
+    kLines,
+    kRows,
+    kWrite,
+    kCars,
+    kStated,
+    kHave,
+    kGet,
+    kPut
+  } want = Want::kLines;
   std::vector<RowKey> car_days;  // if any, only these branches, ascending
   std::vector<Row> rows;         // for kWrite: the home merges and syncs them before it answers
   bool live_apart = false;       // for kDigests and kLines: see live_legs.h

@@ -1,6 +1,7 @@
 #include "ledger/query/read.h"
 
 #include "ledger/query/bill.h"
+#include "ledger/query/day_lines.h"
 #include "ledger/query/late_entries.h"
 #include "ledger/query/losses.h"
 #include "ledger/query/manifests.h"
@@ -11,6 +12,7 @@ namespace sidelink::ledger {
 namespace {
 
 constexpr int kTriesMax = 3;
+constexpr std::string_view kClosedMeanwhile = "the ledger cannot be sure: days were closed while it was read";
 
 // One shard's bill, for as long as the same days stay closed.
 class ShardReader {
@@ -27,8 +29,8 @@ class ShardReader {
   }
 
   Result<std::vector<BillLine>> read() {
-    return side_by_side(layout_, {[&] { return add_lines(Section::kEntries); },
-                                  [&] { return add_closed_days(); }, [&] { return add_adjustments_due(); }})
+    return side_by_side(layout_, {[&] { return add_open_days(); }, [&] { return add_closed_days(); },
+                                  [&] { return add_adjustments_due(); }})
         .map([&] { return bill_.take(); });
   }
 
@@ -40,26 +42,38 @@ class ShardReader {
     if (filter().admits(line.stream, line.site)) bill_.add(line);
   }
 
-  Result<> add_lines(Section section) {
-    Question question = question_;
-    question.filter.section = section;
-    if (section == Section::kEntries) {
-      question.filter.day_first = std::max(filter().day_first, kFirstPlausibleDay);
-      question.filter.day_last = std::min(filter().day_last, kLastPlausibleDay);
-    }
+  void add_all(const std::vector<BillLine>& lines) {
+    const std::scoped_lock lock(mutex_);
+    for (const BillLine& line : lines) bill_.add(line);
+  }
+
+  Result<> add_lines(const Question& question) {
     return read_shard(layout_, question, ask_).map([&](const std::vector<BillLine>& lines) {
-      const std::scoped_lock lock(mutex_);
-      for (const BillLine& line : lines) bill_.add(line);
+      add_all(lines);
     });
   }
 
+  Result<> add_open_days() {
+    Question question = question_;
+    question.filter.section = Section::kEntries;
+    question.filter.day_first = std::max(filter().day_first, kFirstPlausibleDay);
+    question.filter.day_last = std::min(filter().day_last, kLastPlausibleDay);
+    return add_lines(question);
+  }
+
   Result<> add_closed_days() {
-    if (filter().closed.empty()) return {};
-    return whole_.check(layout_, question_.shard, days_.standing(filter().day_first, filter().day_last), ask_)
-        .and_then([&] {
-          return question_.grouping.stream || filter().stream ? add_closed_streams()
-                                                              : add_lines(Section::kStatements);
-        });
+    std::vector<Proposal> statements = days_.standing(filter().day_first, filter().day_last);
+    if (std::ranges::any_of(whole_.billed, [&](StreamId id) {
+          return !days_.closed(day_of(id)) || days_.statement(day_of(id)) != id;
+        }))
+      return fail("{}", kClosedMeanwhile);
+    std::erase_if(statements, [&](const Proposal& each) { return whole_.billed.contains(each.id()); });
+    const bool by_stream = question_.grouping.stream || filter().stream;
+    if (!by_stream) add_all(read_filed_lines(layout_, question_, statements, ask_));
+    if (statements.empty()) return {};
+    return whole_.check(layout_, question_.shard, statements, ask_).and_then([&] {
+      return by_stream ? add_closed_streams() : add_lines(about_statements(question_, statements));
+    });
   }
 
   // A statement has no streams, but the entries behind it do.
@@ -191,7 +205,7 @@ Result<std::vector<BillLine>> read_shard_bill(const Layout& layout, const Questi
     std::vector<StreamId> closed;
     for (const Proposal& each : days->decided({}, filter.day_last)) closed.push_back(each.id());
     if (closed == closed_when_read) return lines;
-    if (tries == kTriesMax) return fail("the ledger cannot be sure: days were closed while it was read");
+    if (tries == kTriesMax) return fail("{}", kClosedMeanwhile);
     closed_when_read = std::move(closed);
     lines = ShardReader(layout, question, *days, ask, whole != nullptr ? *whole : own_whole).read();
     if (!lines) return lines;

@@ -18,6 +18,11 @@ ShortHash short_hash(ByteView bytes) {
   return ByteReader(wire::sha256(bytes)).get_array<sizeof(ShortHash)>();
 }
 
+Result<Bytes> copy_of(ByteView file, uint64_t offset, uint64_t count) {
+  const ByteView part = file.subspan(offset, count);
+  return Bytes(part.begin(), part.end());
+}
+
 CarId car_of(const RowKey& key) { return to_entry_key(key).car; }
 
 void put_part(ByteWriter& out, ByteView part) {
@@ -158,11 +163,12 @@ void mark_day_file(Bytes& file, const FleetMark& fleet) {
 
 Result<DayFile> DayFile::of(Bytes file) {
   const auto kept = std::make_shared<const Bytes>(std::move(file));
-  const auto read = [kept](uint64_t offset, uint64_t count) -> Result<Bytes> {
-    const ByteView part = ByteView(*kept).subspan(offset, count);
-    return Bytes(part.begin(), part.end());
-  };
-  return open(read, kept->size());
+  return open([kept](uint64_t offset, uint64_t count) { return copy_of(*kept, offset, count); },
+              kept->size());
+}
+
+Result<DayFile> DayFile::view(ByteView file) {
+  return open([file](uint64_t offset, uint64_t count) { return copy_of(file, offset, count); }, file.size());
 }
 
 Result<DayFile> DayFile::open(Read read, uint64_t bytes) {

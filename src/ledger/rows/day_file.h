@@ -66,6 +66,7 @@ class DayFile {
 
   static Result<DayFile> open(Read read, uint64_t bytes);
   static Result<DayFile> of(Bytes file);
+  static Result<DayFile> view(ByteView file);  // for as long as those bytes last
 
   const DayLabel& label() const { return label_; }
   const FleetMark& fleet() const { return fleet_; }

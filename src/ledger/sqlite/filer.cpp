@@ -56,7 +56,7 @@ void Filer::check_soon(Shard shard, StreamId statement) {
 }
 
 Result<> Filer::save(Bytes file) {
-  const Result<DayFile> given = DayFile::of(file);
+  const Result<DayFile> given = DayFile::view(file);
   if (!given) return fail(given.error());
   if (are_of_two_fleets(given->fleet(), fleet_)) return fail("it is another fleet's");
   if (Result<> sound = given->check(); !sound) return sound;

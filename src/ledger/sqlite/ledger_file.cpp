@@ -160,6 +160,8 @@ bool LedgerFile::give_up_files(const DayLabel& damaged) {
       files_.remove(shard, label.statement);
     }
     known.record.held.reset(shard);
+    known.record.filled.reset(shard);
+    known.record.lives.clear();
   }
   set_membership(known);
   transaction.commit();
