@@ -29,7 +29,7 @@ constexpr uint64_t kDiskSharesOfWhichOneStaysFree = 20;
 
 Filer::Filer(StoreFile& file, const fs::path& folder, const FleetMark& fleet, Adopt adopt)
     : file_(file), folder_(Folder::file_in(folder)), fleet_(fleet), adopt_(std::move(adopt)) {
-  note_written(~ShardSet());
+  due_.fill(Clock::now());
   thread_ = std::thread([this] { run(); });
 }
 
@@ -74,7 +74,7 @@ void Filer::run() {
   let_this_thread_wait_for_quota();
   Clock::time_point scrub_due = Clock::now() + kScrubGapMin;
   std::unique_lock lock(mutex_);
-  while (!wake_.wait_for(lock, kRoundInterval, [&] { return stopping_.load(); })) {
+  for (; !stopping_; wake_.wait_for(lock, kRoundInterval, [&] { return stopping_.load(); })) {
     const auto doubted = std::exchange(doubted_, {});
     lock.unlock();
     if (std::exchange(generation_, file_.generation()) != generation_) {

@@ -47,7 +47,7 @@ class Filer {
   const Adopt adopt_;
   std::array<std::mutex, kShards> writing_;  // in that shard's folder
 
-  uint64_t generation_ = 0;
+  uint64_t generation_ = file_.generation();
   ShardSet stock_due_ = ~ShardSet();
   Shard scrub_shard_ = 0;
   StreamId scrubbed_{};  // the last in that shard
