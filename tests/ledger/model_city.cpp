@@ -118,12 +118,14 @@ void ModelCity::run_errands(SiteId id) {
   Node& node = nodes.at(id);
   const AskSite ask_over_links = [&](SiteId source, const Question& question) {
     const bool lost = loss_percent > 0 && entropy.next() % 100 < loss_percent;
-    return links[{id, source}].cut || links[{source, id}].cut || lost ? fail("cut off") : ask()(source, question);
+    return links[{id, source}].cut || links[{source, id}].cut || lost ? fail("cut off")
+                                                                      : ask()(source, question);
   };
   while (!node.errands->empty() && node.errands->front().first <= now) {
     const Errand errand = node.errands->front().second;
     node.errands->pop_front();
-    std::ignore = run_errand(errand, *node.store, ask_over_links, [&](size_t bytes) { bytes_fetched += bytes; });
+    std::ignore =
+        run_errand(errand, *node.store, ask_over_links, [&](size_t bytes) { bytes_fetched += bytes; });
     node.replica->end_errand(errand.id);
     tick(id);
   }
@@ -145,7 +147,8 @@ void ModelCity::run_for(Duration span) {
       run_errands(id);
       if (woken.contains(id)) tick(id);
       while (node.replica->next_wakeup() <= now) tick(id);
-      next = std::min({next, node.replica->next_wakeup(), node.errands->empty() ? kNever : node.errands->front().first});
+      next = std::min(
+          {next, node.replica->next_wakeup(), node.errands->empty() ? kNever : node.errands->front().first});
     }
     now = std::max(now + kGrain, flying_.empty() ? next : std::min(next, flying_.top().due));
   }

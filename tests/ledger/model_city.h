@@ -21,7 +21,7 @@ class ModelCity {
   struct Process {
     MemoryDisk disk;
     std::unique_ptr<MemoryStore> store;
-    std::unique_ptr<Replica> replica;  // none while it is down
+    std::unique_ptr<Replica> replica;                                 // none while it is down
     std::unique_ptr<std::deque<std::pair<Instant, Errand>>> errands;  // and when each is due
   };
   struct Node : Process {

@@ -4,7 +4,10 @@
 
 #include "ledger/billing/stamps_seen.h"
 #include "ledger/model_city.h"
+#include "ledger/query/day_lines.h"
 #include "ledger/query/losses.h"
+#include "ledger/query/packing.h"
+#include "ledger/query/transfer.h"
 #include "ledger/service/query_client.h"
 #include "ledger/service/query_server.h"
 #include "ledger/service/tls.h"
@@ -40,6 +43,7 @@ struct Reader : testing::Test {
     return [this, i](const Question& question) -> Result<Answer> {
       const std::scoped_lock lock(mutex);
       MemoryStore store(disks[i]);
+      if (question.content) return store.save_day(*question.content).map([] { return Answer{}; });
       if (question.want != Question::Want::kWrite) return answer_from(store, question);
       store.submit({.rows = question.rows}, {});
       store.flush();
@@ -88,6 +92,44 @@ TEST_F(Reader, ItsBillIsHeldByAMajoritySoThatNoLaterOneIsLower) {
   servers[0].reset();
   serve(2);
   EXPECT_EQ(total_for(writer), all);
+}
+
+TEST_F(Reader, OnlyAnOperatorPutsAFileAndAnotherRelayMayOnlyFetchIt) {
+  std::vector<Row> entries;
+  for (uint64_t stream = 1; stream <= 20'000; ++stream)
+    entries.push_back(to_row(entry_of(1, entropy.next() >> 40, entropy.next() >> 40, stream << 8)));
+  normalize(entries);
+  const Shard shard = entries.front().key.shard();
+  const Proposal statement{entries.front().key.day(), kFirstKeepingBallot};
+  std::vector<Row> rows = pack(CarId{1}, statement.id(), entries);
+  normalize(rows);
+  const Bytes file = pack_day(shard, statement.id(), rows);
+  ASSERT_GT(file.size(), 4 * Uplink().room()) << "so that it goes in pieces";
+  const wire::Identity relay = fleet.issue(Role::kRelay, 1, entropy);
+  const auto put_as = [&](const wire::Identity& identity, Bytes bytes) {
+    const QueryClient client(city, identity);
+    return put_file(client.layout(), shard, statement.id(), std::move(bytes), client.ask());
+  };
+  EXPECT_THAT(put_as(reader, file).error().message, HasSubstr(kOnlyReads));
+  EXPECT_THAT(put_as(relay, file).error().message, HasSubstr("may only fetch"));
+  Bytes altered = file;
+  altered.back() ^= 1;
+  EXPECT_THAT(put_as(writer, altered).error().message, HasSubstr("it is altered"));
+  for (const MemoryDisk& disk : disks) EXPECT_TRUE(disk.totals.empty());
+  ASSERT_TRUE(put_as(writer, file));
+
+  const QueryClient as_writer(city, writer);
+  ASSERT_TRUE(write_rows(as_writer.layout(), shard,
+                         std::array{ballot_row(shard, statement.statement, CloseStage::kDecided, statement)},
+                         as_writer.ask()));
+  const QueryClient as_relay(city, relay);
+  EXPECT_THAT(as_relay.bill().error().message, HasSubstr("may only fetch"));
+  std::vector<StreamId> wanted{statement.id()};
+  const FileSink take = [&](StreamId, const Bytes& bytes) { return bytes == file; };
+  ASSERT_TRUE(try_homes(as_relay.layout(), shard, as_relay.ask(), [&](SiteId home, const AskSite& ask) {
+    return get_files(home, shard, wanted, ask, take, 50'000);
+  }));
+  EXPECT_TRUE(wanted.empty());
 }
 
 // A relay allows a request 5 s, which is 40 kB at 64 kbit/s.

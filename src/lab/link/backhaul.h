@@ -24,7 +24,9 @@ class BackhaulModel {
   // When a datagram between relays arrives, or nothing if it is cut or lost. `turn` tells apart the datagrams
   // of one microsecond.
   std::optional<RunTime> carry(SiteId from, SiteId to, RunTime now, uint32_t turn) const;
-  bool joins(SiteId a, SiteId b, RunTime now) const { return released(a, b, now) == now && released(b, a, now) == now; }
+  bool joins(SiteId a, SiteId b, RunTime now) const {
+    return released(a, b, now) == now && released(b, a, now) == now;
+  }
 
  private:
   // `time` if no cut lies that way, the end of the cuts if they all hold datagrams, and otherwise kEndOfTime.

@@ -79,7 +79,8 @@ void RelayMachine::start(RunTime now) {
   if (!started) return void(error_ = started.error());
   host_->core = std::move(*started);
   host_->errands.clear();
-  host_->core->send_errands_to([host = host_](const ledger::Errand& errand) { host->errands.push_back(errand); });
+  host_->core->send_errands_to(
+      [host = host_](const ledger::Errand& errand) { host->errands.push_back(errand); });
 }
 
 void RelayMachine::review(RunTime now) {

@@ -3,8 +3,8 @@
 #include <deque>
 
 #include "car/common/counter.h"
-#include "lab/scenario/draw.h"
 #include "lab/link/backhaul.h"
+#include "lab/scenario/draw.h"
 #include "lab/sim/closer.h"
 #include "lab/sim/convoy_partition.h"
 #include "lab/sim/huge_pages.h"

@@ -43,7 +43,8 @@ Result<> get_files(SiteId site, Shard shard, std::vector<StreamId>& statements, 
                    const FileSink& take, uint64_t bytes_at_once) {
   Bytes begun;
   for (size_t next = 0; next < statements.size();) {
-    const auto asked = std::span(statements).subspan(next, std::min(statements.size() - next, kFilesAskedMax));
+    const auto asked =
+        std::span(statements).subspan(next, std::min(statements.size() - next, kFilesAskedMax));
     Result<Answer> answer = ask(site, {.shard = shard,
                                        .filter = {.closed = {asked.begin(), asked.end()}},
                                        .want = Question::Want::kGet,
@@ -92,9 +93,8 @@ Result<Answer> show_files(const RowSource& store, const Question& question) {
   const Filter& filter = question.filter;
   if (question.want == Question::Want::kPut) return fail("it takes no files");
   if (question.want == Question::Want::kHave)
-    return store.day_files(question.shard, filter.day_first, filter.day_last).map([](std::vector<DayLabel> files) {
-      return Answer{.files = std::move(files)};
-    });
+    return store.day_files(question.shard, filter.day_first, filter.day_last)
+        .map([](std::vector<DayLabel> files) { return Answer{.files = std::move(files)}; });
   Answer answer;
   Extent left{question.extent.offset, std::min(question.extent.bytes, kGetBytesMax)};
   for (const StreamId statement : filter.closed) {

@@ -37,7 +37,9 @@ class RelayWithLedger {
   void pass_saved_to(std::function<void(Ticket)> workers) { workers_ = std::move(workers); }
 
   // See Replica's.
-  void send_errands_to(std::function<void(const Errand&)> driver) { replica_->send_errands_to(std::move(driver)); }
+  void send_errands_to(std::function<void(const Errand&)> driver) {
+    replica_->send_errands_to(std::move(driver));
+  }
   void end_errand(uint64_t id) { replica_->end_errand(id); }
 
   // For all else: wall time, draining, load and counters. Leave its ticks, city and ledger output to this

@@ -95,7 +95,8 @@ bool Carrier::fill(const Order& order, Work& work) {
         context_.caught_up[shard] ? 0s : std::min(context_.now - work.copy_began, kLiveFor);
     for (const SiteId home : sources(order)) {
       if (!work.merged.contains(home) && work.tried.insert(home).second && work.filling.insert(home).second)
-        filler_.start(shard, home, {.whole = true, .behind = behind, .history = Puller::Options::History::kAsRows});
+        filler_.start(shard, home,
+                      {.whole = true, .behind = behind, .history = Puller::Options::History::kAsRows});
     }
     return false;
   }

@@ -11,8 +11,9 @@ constexpr uint64_t kBytesAtOnce = 8 << 20;
 
 Result<> run_errand(const Errand& errand, Store& store, const AskSite& ask,
                     const std::function<void(size_t bytes)>& note) {
-  const Result<Answer> theirs = ask(
-      errand.source, {.shard = errand.shard, .filter = {errand.first, errand.last}, .want = Question::Want::kHave});
+  const Result<Answer> theirs =
+      ask(errand.source,
+          {.shard = errand.shard, .filter = {errand.first, errand.last}, .want = Question::Want::kHave});
   if (!theirs) return fail(theirs.error());
   const Result<std::vector<DayLabel>> ours = store.day_files(errand.shard, errand.first, errand.last);
   if (!ours) return fail(ours.error());

@@ -14,7 +14,8 @@ struct Errand {
   Day last{};
 };
 
-// It blocks, on any thread, and takes the newest days first. `note` is told each file's size once it is saved.
+// It blocks, on any thread, and takes the newest days first. `note` is told each file's size once it is
+// saved.
 Result<> run_errand(const Errand& errand, Store& store, const AskSite& ask,
                     const std::function<void(size_t bytes)>& note = {});
 

@@ -32,9 +32,9 @@
 // merged already, and the first then lose it. So the later rows start over whenever a home restarts. Their
 // merges then all follow one moment, at which some home had the entry, and that home has not restarted since.
 //
-// A disk that has lost a shard may need hours for its closed days. So it first merges all else from a majority
-// that has caught up, and from then on it votes. That can only add a copy of an entry: until it has caught up,
-// it still answers nothing, vouches for nothing, and counts as lost.
+// A disk that has lost a shard may need hours for its closed days. So it first merges all else from a
+// majority that has caught up, and from then on it votes. That can only add a copy of an entry: until it has
+// caught up, it still answers nothing, vouches for nothing, and counts as lost.
 //
 // Caught-up shards are then pulled in turn, for ever, which repairs what lost writes left out.
 #pragma once
@@ -98,10 +98,11 @@ class Recovery {
     std::map<SiteId, Incarnation> lives;  // of the sources, as far as they are known
     std::map<SiteId, Claim> claims;       // as they were when their last pulls began
     std::set<SiteId> forgetful;           // sources that could not store this incarnation
-    // Sources that were merged but for closed days, each with its life if it had caught up and remembers ours.
+    // Sources that were merged but for closed days, each with its life if it had caught up and remembers
+    // ours.
     std::map<SiteId, std::optional<Incarnation>> opened;
-    bool passed_over = false;             // a source that was mute
-    bool begun = false;  // the shard was known to have begun before any of `merged` was pulled
+    bool passed_over = false;  // a source that was mute
+    bool begun = false;        // the shard was known to have begun before any of `merged` was pulled
     bool recording_loss = false;
     bool loss_recorded = false;
     enum class StartRows : uint8_t { kNotDue, kDue, kListing } start_rows = StartRows::kNotDue;
@@ -157,9 +158,9 @@ class Recovery {
   Context& context_;
   Roster& roster_;
   Puller puller_;
-  ShardSet heard_all_;         // it caught up on these from every other home, and found no seal
-  ShardSet loss_recorded_;     // for the sites that are written off now
-  ShardSet opening_;           // a pull that leaves out closed days is under way
+  ShardSet heard_all_;      // it caught up on these from every other home, and found no seal
+  ShardSet loss_recorded_;  // for the sites that are written off now
+  ShardSet opening_;        // a pull that leaves out closed days is under way
   ShardSet voting_early_;
   std::vector<Shard> shards_;  // those that are at home here
   std::array<Progress, kShards> progress_;

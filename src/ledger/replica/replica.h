@@ -18,7 +18,7 @@ struct LedgerStatus {
   size_t shards = 0;  // at home here, or whose homes it has yet to learn
   size_t shards_caught_up = 0;
   size_t shards_voting_early = 0;  // of the others, those that lack only closed days
-  size_t peers = 0;  // the other homes of those shards
+  size_t peers = 0;                // the other homes of those shards
   size_t peers_reachable = 0;
   size_t entries_waiting = 0;   // accepted here, and not yet saved
   size_t shards_stalled = 0;    // in which those have had no majority for a while
@@ -55,7 +55,9 @@ class Replica {
 
   // Without this, closed days are copied as rows. The driver gives each errand to run_errand(), and ends it
   // whatever the outcome, in a later call.
-  void send_errands_to(std::function<void(const Errand&)> driver) { context_.errand_driver = std::move(driver); }
+  void send_errands_to(std::function<void(const Errand&)> driver) {
+    context_.errand_driver = std::move(driver);
+  }
 
   // It only carries the relays' times to each other.
   void set_clock(std::function<WallTime(Instant)> wall) { context_.wall = std::move(wall); }

@@ -22,7 +22,8 @@ Result<bool> Arrivals::join(Question& question, Instant now) {
   for (const auto& [its, other] : begun_) promised += its == name ? 0 : other.size;
   if (promised > kBytesMax) return fail("too many files are on their way to it");
   Begun& begun = begun_[name];
-  if (offset > begun.bytes.size() || offset + piece.size() > size) return fail("it lacks the file's earlier pieces");
+  if (offset > begun.bytes.size() || offset + piece.size() > size)
+    return fail("it lacks the file's earlier pieces");
   begun.size = size;
   begun.last = now;
   begun.bytes.resize(std::max<uint64_t>(begun.bytes.size(), offset + piece.size()));

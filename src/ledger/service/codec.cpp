@@ -188,7 +188,8 @@ Result<Answer> decode_answer(std::string_view body) {
       car_day.lines.push_back(get_line(in));
   }
   for (uint64_t count = in.get_varint(); count > 0 && in.ok(); --count) answer.files.push_back(get_label(in));
-  for (uint64_t count = in.get_varint(); count > 0 && in.ok(); --count) answer.contents.push_back(get_content(in));
+  for (uint64_t count = in.get_varint(); count > 0 && in.ok(); --count)
+    answer.contents.push_back(get_content(in));
   const uint64_t rows = in.get_varint();
   answer.rows = get_rows(in);
   if (!in.finished() || answer.rows.size() != rows) return fail("its answer is malformed");

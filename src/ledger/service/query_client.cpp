@@ -90,7 +90,8 @@ class QueryClient::Session {
     if (found == sites_.end()) return fail("it is not in the city file");
     Lane& lane = found->second;
     for (;; std::this_thread::sleep_for(kMovePause)) {
-      Result<Answer> answer = question.want == Question::Want::kPut ? put(id, question) : ask_once(id, question);
+      Result<Answer> answer =
+          question.want == Question::Want::kPut ? put(id, question) : ask_once(id, question);
       if (answer && !answer->referral && question.outgrown &&
           ignorant_since(id) > *question.outgrown + kRounding)
         return fail(
@@ -293,7 +294,8 @@ Layout QueryClient::layout() const {
 AskSite QueryClient::ask() const {
   return [session = std::make_shared<Session>(*this), asker = identity_.credential](
              SiteId site, const Question& question) {
-    const bool copies = asker.role == wire::Role::kReader && !question.is_about_files() && !is_open_to_reader(asker.id, question);
+    const bool copies = asker.role == wire::Role::kReader && !question.is_about_files() &&
+                        !is_open_to_reader(asker.id, question);
     return copies ? session->copy_to(site, question).and_then(decode_answer) : session->ask(site, question);
   };
 }

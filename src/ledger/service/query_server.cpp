@@ -184,7 +184,9 @@ struct QueryServer::State {
 
   Result<std::string> body_for(Question question) {
     if (question.want == Question::Want::kPut) {
-      const Result<bool> whole = arrivals.join(question, Instant{std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch())});
+      const Result<bool> whole = arrivals.join(
+          question,
+          Instant{std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch())});
       if (whole != true) return whole.map([](bool) { return encode(Answer{}); });
     }
     Result<std::string> body = options.answer(question).map([](const Answer& made) { return encode(made); });
@@ -197,7 +199,8 @@ struct QueryServer::State {
   Certificate certificate;
   Arrivals arrivals;
   const Admit admit = [this](const wire::Credential& credential, const X509* shown) {
-    return may_ask(credential) || may_fetch(credential) || may_deliver(credential, shown) || may_catch_up(credential);
+    return may_ask(credential) || may_fetch(credential) || may_deliver(credential, shown) ||
+           may_catch_up(credential);
   };
   std::unique_ptr<http::Server> server;
 };

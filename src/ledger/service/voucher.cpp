@@ -57,9 +57,9 @@ Result<Question> open_voucher(std::string_view voucher, const wire::Trust& trust
 
 bool is_open_to_reader(uint32_t reader, const Question& question) {
   return question.want != Question::Want::kPut && std::ranges::all_of(question.rows, [&](const Row& row) {
-    const uint32_t name = stamp_name(row.key);
-    return is_stamp(row.key) && name == name_for_reader(reader, name) && row.payload.empty();
-  });
+           const uint32_t name = stamp_name(row.key);
+           return is_stamp(row.key) && name == name_for_reader(reader, name) && row.payload.empty();
+         });
 }
 
 }  // namespace sidelink::ledger

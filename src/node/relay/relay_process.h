@@ -44,7 +44,9 @@ class RelayProcess {
   void set_identity(const wire::Identity& identity);
   void set_gate(const PauseGate& gate);  // it takes effect after the calls above that came before it
 
-  void send_errands_to(std::function<void(const ledger::Errand&)> driver) { core_->send_errands_to(std::move(driver)); }
+  void send_errands_to(std::function<void(const ledger::Errand&)> driver) {
+    core_->send_errands_to(std::move(driver));
+  }
   void end_errand(uint64_t id) {
     core_->end_errand(id);
     wake();
