@@ -48,4 +48,4 @@ These are the decisions that stand, at least in part. [Replaced decisions, revie
 
 - **Models:** [links](link-models.md); [contention](channel-model.md); [ns-3](ns3-bridge.md); [a busy street](seeing-the-street.md).
 - **Running:** [the simulator](simulator.md); [real time](real-time-runs.md); [the fault search](fault-search.md); [a metro's load](metro-load.md), and [a metro that loses a relay](metro-failover.md); [GStreamer and SRT](peers.md), and [real cars beside them](real-cars-beside-peers.md); [the demo](demo.md).
-- **Checking:** [the checker](checker.md); [small frames](judging-small-frames.md); [from outside](outside-check.md), and [again for 0.8.0](outside-check-0.8.0.md); [upgrades](upgrade-0.4.0.md), and [that from 0.5.0](upgrade-0.6.0.md); [CI](ci.md), and [its gate](ci-gate.md); [one wire](one-wire.md); [tests that pinned a seed](pinned-seeds.md); [awake cores, and a lock](awake-cores.md); [the manual](manual-0.3.0.md).
+- **Checking:** [the checker](checker.md); [small frames](judging-small-frames.md); [from outside](outside-check.md), and [again for 0.8.0](outside-check-0.8.0.md); [upgrades](upgrade-0.4.0.md), and [that from 0.5.0](upgrade-0.6.0.md); [CI](ci.md), and [its gate](ci-gate.md); [one wire](one-wire.md); [tests that pinned a seed](pinned-seeds.md); [awake cores, and a lock](awake-cores.md); [the manual](manual-0.3.0.md), and [halving it](short-manual.md).
