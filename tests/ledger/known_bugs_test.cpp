@@ -1,4 +1,4 @@
-// Bugs of the ledger that are still open. The README's known issues name each.
+// Bugs of the ledger that are still open. docs/known-issues.md names each.
 #include "ledger/city_steps.h"
 #include "ledger/closing_city.h"
 #include "support/known_bug.h"

@@ -1,6 +1,6 @@
 """Marks checks that fail today because of a bug that is still open.
 
-The README's known issues name each such test.
+docs/known-issues.md names each such test.
 """
 
 from collections.abc import Iterator
@@ -18,4 +18,4 @@ def known_bug() -> Iterator[None]:
     except AssertionError as failure:
         print(f"EXPECTED FAILURE: {failure}")
     else:
-        raise AssertionError("This known bug no longer shows. Remove its mark, and its line in the README.")
+        raise AssertionError("This known bug no longer shows. Remove its mark, and its known issue.")

@@ -1,4 +1,4 @@
-// What a recording, a forger or a member with altered software can still do. The README lists each.
+// What a recording, a forger or a member with altered software can still do. docs/known-issues.md lists each.
 #include "base/file.h"
 #include "join_by_hand.h"
 #include "relay/waiting_room.h"

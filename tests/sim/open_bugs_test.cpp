@@ -1,4 +1,4 @@
-// Runs of the whole product that break a promise today. The README's known issues name each test.
+// Runs of the whole product that break a promise today. docs/known-issues.md names each test.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 

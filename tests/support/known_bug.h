@@ -1,4 +1,4 @@
-// Marks checks that fail today because of a bug that is still open. The README's known issues name each such
+// Marks checks that fail today because of a bug that is still open. docs/known-issues.md names each such
 // test.
 #pragma once
 
@@ -24,8 +24,7 @@ inline void known_bug(const std::function<void()>& checks) {
       return;
     }
   }
-  ADD_FAILURE()
-      << "This known bug no longer shows. Remove its mark, and its line in the README's known issues.";
+  ADD_FAILURE() << "This known bug no longer shows. Remove its mark, and its row in docs/known-issues.md.";
 }
 
 }  // namespace sidelink
