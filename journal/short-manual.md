@@ -12,11 +12,11 @@ were true when they were written, but no test held them to the code, and a reade
 | words by `wc -w` | before | after | what went |
 | --- | ---: | ---: | --- |
 | README | 2,153 | 780 | the titles of all known issues, and the reading paths |
-| changelog | 9,733 | 2,797 | each step's reason, the rolling upgrades that one wire has ended, and [the costs of 0.7.0](costs-0.7.0.md) |
-| known issues | 6,737 | 3,056 | ids, comparisons with releases, and the reasons below |
-| benchmarks | 6,517 | 3,047 | columns of earlier releases, and tables that another one repeats or has outdated |
-| users' pages | 31,560 | 19,069 | repeats, timers, and options that `--help` explains |
-| developers' pages | 27,161 | 13,533 | thresholds, tolerances and timers, in place of which each page links to its headers |
+| changelog | 9,733 | 2,845 | each step's reason, the rolling upgrades that one wire has ended, and [the costs of 0.7.0](costs-0.7.0.md) |
+| known issues | 6,737 | 3,059 | ids, comparisons with releases, and the reasons below |
+| benchmarks | 6,517 | 3,056 | columns of earlier releases, and tables that another one repeats or has outdated |
+| users' pages | 31,560 | 19,194 | repeats, timers, and options that `--help` explains |
+| developers' pages | 27,161 | 13,544 | thresholds, tolerances and timers, in place of which each page links to its headers |
 
 ## The options
 
