@@ -127,6 +127,7 @@ TEST_F(Closing, ACarThatStaysParkedIsJudgedExactlyHoweverLong) {
 }
 
 bool writes_to(Section section, const Question& question) {
+  if (question.want == Question::Want::kPut) return is_packed(section);
   return question.want == Question::Want::kWrite && question.rows.front().key.section() == section;
 }
 
@@ -464,8 +465,7 @@ TEST(ClosingModel, ClosersThatTakeTurnsAtRandomGiveOneStatement) {
     std::deque<MemoryStore> stores(disks.begin(), disks.end());
     const AskSite ask = [&](SiteId home, const Question& question) {
       MemoryStore& store = stores[raw(home)];
-      if (question.want != Question::Want::kWrite) return answer_from(store, question);
-      return store.save(question.rows).map([] { return Answer{}; });
+      return answer_or_save(store, question);
     };
     std::deque<SteppedCloser> closers;
     for (int i = 0; i < 2; ++i) closers.emplace_back(layout, ask, entropy.next());

@@ -193,8 +193,7 @@ class Restores {
     return [this, down](SiteId home, const Question& question) -> Result<Answer> {
       if (raw(home) == down) return fail("down");
       MemoryStore store(disks_[raw(home)]);
-      if (question.want != Question::Want::kWrite) return answer_from(store, question);
-      return store.save(question.rows).map([] { return Answer{}; });
+      return answer_or_save(store, question);
     };
   }
 

@@ -90,7 +90,10 @@ TEST_P(SlicedBill, IsUnsureIfAStatementIsLostAfterTheFirstSlice) {
   bool lost = false;
   const AskSite ask = [&](SiteId home, const Question& question) {
     return city_.ask()(home, question).map([&](Answer answer) {
-      if (lost && question.filter.section == Section::kStatements) answer.car_days.clear();
+      if (lost &&
+          (question.filter.section == Section::kStatements || question.want == Question::Want::kStated))
+        answer.car_days.clear();
+      if (lost) answer.files.clear();
       return answer;
     });
   };

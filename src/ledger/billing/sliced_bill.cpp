@@ -173,9 +173,8 @@ Result<> read_bill_in_slices(const Layout& layout, const Filter& filter, const G
       return in_flight.hold_during(
           lines, [&] { return read_shard_bill(layout, part, ask, &whole).and_then(take_in_turn); });
     };
-    for (const Slice& slice : plan_slices(layout, question, ask, slice_lines, *all_filed)) {
-      // The last slice weighs anew, in case more disks than the ledger covers were lost since the first.
-      if (slice.last == Slice{}.last) whole.forget_checks();
+    const std::vector<Slice> slices = plan_slices(layout, question, ask, slice_lines, *all_filed);
+    for (const Slice& slice : slices) {
       question.filter.car_first = slice.first;
       question.filter.car_last = slice.last;
       const Result<> done = slice.weighed && slice.lines > slice_lines
@@ -183,7 +182,7 @@ Result<> read_bill_in_slices(const Layout& layout, const Filter& filter, const G
                                 : read(question, slice.lines);
       if (!done) return fail(done.error());
     }
-    return {};
+    return slices.size() > 1 ? whole.check_again(layout, shard, ask) : Result<>();
   });
 }
 

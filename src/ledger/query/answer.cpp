@@ -124,6 +124,13 @@ Result<Answer> answer_from(const RowSource& store, const Question& question) {
   return answer;
 }
 
+Result<Answer> answer_or_save(Store& store, const Question& question) {
+  if (!question.writes()) return answer_from(store, question);
+  return (question.want == Question::Want::kPut ? store.save_day(*question.content)
+                                                : store.save(question.rows))
+      .map([] { return Answer{}; });
+}
+
 AskSite ask_store(const RowSource& store, const ShardSet& shards) {
   return [&store, shards](SiteId, const Question& question) {
     return shards[question.shard] ? answer_from(store, question) : Answer{};

@@ -79,8 +79,16 @@ Result<> WholeStatements::check(const Layout& layout, Shard shard, std::vector<P
   const std::scoped_lock lock(mutex_);
   std::erase_if(statements, [&](const Proposal& each) { return passed_.contains(each.id()); });
   return check_statements(layout, shard, statements, ask).map([&] {
-    for (const Proposal& each : statements) passed_.insert(each.id());
+    for (const Proposal& each : statements) passed_.emplace(each.id(), each);
   });
+}
+
+Result<> WholeStatements::check_again(const Layout& layout, Shard shard, const AskSite& ask) {
+  const std::scoped_lock lock(mutex_);
+  std::vector<Proposal> statements;
+  statements.reserve(passed_.size());
+  for (const auto& [id, each] : passed_) statements.push_back(each);
+  return check_statements(layout, shard, std::move(statements), ask);
 }
 
 Error statement_missing(Day day) {

@@ -29,14 +29,15 @@ class WholeStatements {
   // As check_statements(), for those that have not passed yet. All calls are about one shard.
   Result<> check(const Layout& layout, Shard shard, std::vector<Proposal> statements, const AskSite& ask);
 
-  void forget_checks() { passed_.clear(); }  // while no slice is being read
+  // For those that have passed, in case more disks than the ledger covers were lost since.
+  Result<> check_again(const Layout& layout, Shard shard, const AskSite& ask);
 
   // Their lines were read ahead of the slices, which leave them out, and fail unless they still stand.
   std::set<StreamId> billed;
 
  private:
   std::mutex mutex_;
-  std::set<StreamId> passed_;
+  std::map<StreamId, Proposal> passed_;
 };
 
 Error statement_missing(Day day);

@@ -151,7 +151,8 @@ using AskSite = std::function<Result<Answer>(SiteId, const Question&)>;
 
 // Reads a store. The caller vouches that it has caught up.
 Result<Answer> answer_from(const RowSource& store, const Question& question);
-// The same, as the one site of lone_layout(). It has nothing of the other shards.
+Result<Answer> answer_or_save(Store& store, const Question& question);  // the same, for writes too
+// Reads it as the one site of lone_layout(). It has nothing of the other shards.
 AskSite ask_store(const RowSource& store, const ShardSet& shards = ~ShardSet());
 inline const Layout& lone_layout() {
   static const Layout kLone({SiteId{}});

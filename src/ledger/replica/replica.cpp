@@ -442,18 +442,12 @@ Result<Answer> Replica::vouch(const Question& question) const {
   return Answer{.lives = lives_of(epoch.homes, standing_.lives)};
 }
 
-Result<> Replica::write(const Question& question) const {
-  return question.want == Question::Want::kPut ? store_.save_day(*question.content)
-                                               : store_.save(question.rows);
-}
-
 Result<Answer> Replica::answer(const Question& question) const {
   if (question.is_about_files() && !question.writes())
     return store_.timely().and_then([&] { return answer_from(store_, question); });
   Result<Answer> before = vouch(question);
   if (!before || before->referral) return before;
-  Result<Answer> answer =
-      question.writes() ? write(question).map([] { return Answer{}; }) : answer_from(store_, question);
+  Result<Answer> answer = answer_or_save(store_, question);
   Result<Answer> after = vouch(question);
   if (!after || after->referral) return after;
   if (names_a_later_life(after->lives,

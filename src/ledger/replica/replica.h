@@ -120,7 +120,6 @@ class Replica {
   void remember();
   void publish();
   Result<Answer> vouch(const Question& question) const;
-  Result<> write(const Question& question) const;
 
   Store& store_;
   Context context_;
