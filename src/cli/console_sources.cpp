@@ -7,7 +7,6 @@
 #include "cli/relay_troubles.h"
 #include "cli/sureness.h"
 #include "fleet/depot.h"
-#include "ledger/closing/waiting.h"
 #include "ledger/query/read.h"
 #include "ledger/query/silent_sites.h"
 
@@ -82,10 +81,7 @@ class Reader {
       return {};
     };
     Lacking lacking(city_);
-    const auto patiently = [&](const Filter& rest) {
-      return wait_out_closes(layout, rest, ask, [&] { return attempt(rest); });
-    };
-    return lacking.go_on_without(layout, ask, filter, patiently).map([&] {
+    return lacking.go_on_without(layout, ask, filter, attempt).map([&] {
       return joined(lacking.warning(), warning);
     });
   }

@@ -5,7 +5,6 @@
 #include "cli/operator_files.h"
 #include "cli/sureness.h"
 #include "ledger/billing/sliced_bill.h"
-#include "ledger/closing/waiting.h"
 #include "ledger/query/read.h"
 #include "ledger/query/silent_sites.h"
 #include "ledger/sqlite/archives.h"
@@ -59,12 +58,9 @@ Result<int> read_and_use(Source source, const Filter& filter, const Grouping& gr
       read->warning = joined(source.lacking.warning(), warning);
     });
   };
-  const auto patiently = [&](const Filter& rest) {
-    return wait_out_closes(source.layout, rest, source.ask, [&] { return attempt(rest); });
-  };
   const Result<> done = source.is_file
                             ? attempt(filter)
-                            : source.lacking.go_on_without(source.layout, source.ask, filter, patiently);
+                            : source.lacking.go_on_without(source.layout, source.ask, filter, attempt);
   if (!kept) return fail(kept.error());
   if (!done) return source.is_file ? Result<int>(fail(done.error())) : unsure(done.error());
   WholeBill& bill = read.value();

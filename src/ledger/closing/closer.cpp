@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "ledger/closing/draft.h"
 #include "ledger/query/day_lines.h"
 #include "ledger/query/found_stamps.h"
 #include "ledger/query/in_flight.h"
@@ -22,18 +21,16 @@ constexpr uint64_t kCarsPackedAtOnce = 50'000;
 // One try at closing, under one ballot.
 class Attempt {
  public:
-  Attempt(const Layout& layout, Shard shard, std::span<const Day> days, const AskSite& ask, WallTime now,
-          Draft draft)
-      : layout_(layout), shard_(shard), ask_(noting_lives(ask)), now_(now), draft_(std::move(draft)) {
+  Attempt(const Layout& layout, Shard shard, std::span<const Day> days, const AskSite& ask, WallTime now)
+      : layout_(layout), shard_(shard), ask_(noting_lives(ask)), now_(now) {
     for (const Day day : days) proposals_.push_back({day});
   }
 
-  Result<bool> run(Entropy& entropy, Ballot stopped) {
+  Result<bool> run(Entropy& entropy) {
     if (const Result<> read = read_ballots(); !read) return fail(read.error());
     const std::set<SiteIncarnation> before_the_ballot = answered_;
     Ballot highest = kFirstKeepingBallot;
     for (const Proposal& each : proposals_) highest = std::max(highest, known_.state(each.day).highest);
-    if (highest > std::max(stopped, kFirstKeepingBallot)) return false;
     ballot_ = ((highest >> 32) + 1) << 32 | entropy.next() >> 32;
 
     for (const CloseStage stage : {CloseStage::kPrepared, CloseStage::kAccepted}) {
@@ -86,7 +83,7 @@ class Attempt {
     // Entries of other days are taken in as undated ones, since any earlier statement may have had them.
     const Filter period{std::max(proposals_.front().day, kFirstPlausibleDay),
                         std::min(proposals_.back().day, kLastPlausibleDay)};
-    const Result<CarDigests> car_days = read_car_digests(layout_, shard_, period, ask_);
+    const auto car_days = list_car_days(layout_, {layout_.fingerprint(), shard_, period}, ask_);
     if (!car_days) return fail(car_days.error());
     for (Proposal& proposal : proposals_) {
       const ClosedDays::State& state = known_.state(proposal.day);
@@ -94,7 +91,11 @@ class Attempt {
       Result<> ready;
       if (proposal.statement == 0) {
         proposal = {proposal.day, ballot_, Manifest{.made = now_, .basis = known_.basis()}};
-        ready = write_statement(proposal.day, *car_days, *proposal.manifest);
+        static InFlight packing(kCarsPackedAtOnce);
+        const std::span<const RowKey> cars =
+            std::ranges::equal_range(*car_days, proposal.day, {}, &RowKey::day);
+        ready = packing.hold_during(cars.size(),
+                                    [&] { return write_statement(proposal.day, cars, *proposal.manifest); });
       } else {
         ready = check_statements(layout_, shard_, {proposal}, ask_);
       }
@@ -158,7 +159,7 @@ class Attempt {
         });
   }
 
-  Result<> write_statement(Day day, const CarDigests& digests, Manifest& manifest) {
+  Result<> write_statement(Day day, std::span<const RowKey> car_days, Manifest& manifest) {
     const Question question{layout_.fingerprint(), shard_, {day, day}};
     LateEntriesByCar late;
     Result<> read = read_late_entries(layout_, question, known_, ask_, late);
@@ -177,13 +178,6 @@ class Attempt {
       });
       return Result<>();
     };
-    std::vector<RowKey> car_days;  // that the draft does not have as they are
-    for (auto each = digests.lower_bound(car_day_key(shard_, Section::kEntries, day));
-         each != digests.end() && each->first.day() == day; ++each) {
-      const auto& [key, digest] = *each;
-      if (!digest || late.contains(to_entry_key(key).car) || !draft_.take(key, *digest, id, packed))
-        car_days.push_back(key);
-    }
     std::vector<Row> held_by_the_legs;
     read = merge_rows(layout_, {layout_.fingerprint(), shard_}, car_days, ask_, take, &held_by_the_legs);
     while (!late.empty()) add(late.begin()->first, {});
@@ -200,7 +194,6 @@ class Attempt {
   const Shard shard_;
   const AskSite ask_;
   const WallTime now_;
-  Draft draft_;
   std::mutex answered_mutex_;           // the homes of one question may be asked at once
   std::set<SiteIncarnation> answered_;  // once the entries have been read, only since then
   ClosedDays known_;
@@ -213,17 +206,8 @@ class Attempt {
 }  // namespace
 
 Result<bool> close_days(const Layout& layout, Shard shard, std::span<const Day> days, Entropy& entropy,
-                        const AskSite& ask, WallTime now, Ballot stopped) {
-  static InFlight packing(kCarsPackedAtOnce);
-  std::vector<RowKey> car_days = days.empty() ? std::vector<RowKey>() : Draft::list(layout, shard, days, ask);
-  car_days.resize(std::min(car_days.size(), kCarsPackedAtOnce));
-  bool closed = false;
-  const auto draft_and_close = [&] {
-    return Attempt(layout, shard, days, ask, now, Draft(layout, shard, car_days, ask))
-        .run(entropy, stopped)
-        .map([&](bool done) { closed = done; });
-  };
-  return packing.hold_during(car_days.size(), draft_and_close).map([&] { return closed; });
+                        const AskSite& ask, WallTime now) {
+  return Attempt(layout, shard, days, ask, now).run(entropy);
 }
 
 Result<> mark_archived(const Layout& layout, Shard shard, std::span<const Day> days, const AskSite& ask) {

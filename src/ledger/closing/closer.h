@@ -1,7 +1,6 @@
 // Closes days of one shard. The homes only keep rows, as ever; whoever closes runs Disk Paxos (Gafni and
 // Lamport, 2003) over them, once for each day:
 //
-//   draft    read and pack the entries, which binds nobody
 //   prepare  write a ballot higher than any seen, and read the others
 //   propose  take the statement accepted in the highest ballot; if there is none, make one, and put its file
 //   accept   write which statement that is, and read the others
@@ -11,7 +10,7 @@
 // a statement is as safe as an entry, and any number of closers may run, or stop at any step.
 //
 // From prepare to decide a query for that day is unsure, or it could give bytes that the statement then
-// lacks. That fence is short, and waiting.h waits for its end.
+// lacks.
 #pragma once
 
 #include "ledger/query/query.h"
@@ -20,10 +19,9 @@
 namespace sidelink::ledger {
 
 // `days` ascend. Gives false if another closer overtook this one, or no home answered in one life from its
-// beginning to its last entry: wait a little, and call it again. The statements are dated `now`. It also
-// gives false, rather than outbid a ballot above `stopped`, whose closer may still be at work.
+// beginning to its last entry: wait a little, and call it again. The statements are dated `now`.
 Result<bool> close_days(const Layout& layout, Shard shard, std::span<const Day> days, Entropy& entropy,
-                        const AskSite& ask, WallTime now = {}, Ballot stopped = UINT64_MAX);
+                        const AskSite& ask, WallTime now = {});
 
 // Records that these closed days have an archive.
 Result<> mark_archived(const Layout& layout, Shard shard, std::span<const Day> days, const AskSite& ask);

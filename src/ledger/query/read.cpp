@@ -12,7 +12,6 @@ namespace sidelink::ledger {
 namespace {
 
 constexpr int kTriesMax = 3;
-constexpr std::string_view kIsBeingClosed = " is being closed";
 constexpr std::string_view kClosedMeanwhile = "the ledger cannot be sure: days were closed while it was read";
 
 // One shard's bill, for as long as the same days stay closed.
@@ -165,13 +164,11 @@ Error why_undecided(const Layout& layout, Shard shard, const ClosedDays& days, D
 }  // namespace
 
 Error being_closed(Day day) {
-  return {
-      fmt::format("the ledger cannot be sure: {0}{1}; if nothing is closing it any more, finish with "
-                  "`sidelink ledger close {0}`",
-                  to_string(day), kIsBeingClosed)};
+  return {fmt::format(
+      "the ledger cannot be sure: {0} is being closed; if nothing is closing it any more, finish with "
+      "`sidelink ledger close {0}`",
+      to_string(day))};
 }
-
-bool is_being_closed(const Error& error) { return error.message.find(kIsBeingClosed) != std::string::npos; }
 
 Error closed_in_part(Day day, const std::string& loss) {
   return {fmt::format(

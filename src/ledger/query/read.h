@@ -12,7 +12,6 @@ class WholeStatements;
 Result<ClosedDays> read_closed_days(const Layout& layout, Shard shard, const AskSite& ask);
 
 Error being_closed(Day day);
-bool is_being_closed(const Error& error);
 Error closed_in_part(Day day, const std::string& loss);  // in its place, after that loss
 
 // Asked through this, a day that is being closed reads as open. Its figures may still grow or move.

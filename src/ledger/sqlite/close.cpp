@@ -3,9 +3,9 @@
 #include <atomic>
 #include <mutex>
 #include <set>
+#include <thread>
 
 #include "ledger/closing/closer.h"
-#include "ledger/closing/waiting.h"
 #include "ledger/query/bill.h"
 #include "ledger/query/read.h"
 #include "ledger/query/sections.h"
@@ -21,28 +21,35 @@ namespace fs = std::filesystem;
 constexpr int kTriesMax = 8;
 constexpr Duration kPatienceMin = 1s;
 constexpr int kAttemptsOfPatience = 4;  // an attempt that is overtaken may have had only its first steps
+constexpr Duration kPollGapMin = 50ms;
 constexpr std::chrono::days kEmptyDaysMax{31};
 
-// A closer that outbid another would spoil its attempt. So it lets that one finish, and takes its own attempt
-// as the measure of how long that may need. It outbids only a ballot that it has waited for in vain.
+// Returns once the days are closed, or the patience is spent.
+Result<> await_rival(const Layout& layout, Shard shard, std::span<const Day> days, const AskSite& ask,
+                     Duration patience) {
+  const auto end = std::chrono::steady_clock::now() + patience;
+  for (auto now = std::chrono::steady_clock::now(); now < end; now = std::chrono::steady_clock::now()) {
+    const Result<ClosedDays> known = read_closed_days(layout, shard, ask);
+    if (!known) return fail(known.error());
+    if (std::ranges::all_of(days, [&](Day day) { return known->closed(day); })) break;
+    std::this_thread::sleep_for(kPollGapMin + (std::chrono::steady_clock::now() - now));
+  }
+  return {};
+}
+
+// A closer that is overtaken would spoil its rival's attempt by trying again. So it lets that one finish, and
+// takes its own attempt as the measure of how long that may need.
 Result<> close_shard(const Layout& layout, Shard shard, std::span<const Day> days, const AskSite& ask,
                      WallTime now) {
   SystemEntropy entropy;
-  const Filter these{.day_first = days.front(), .day_last = days.back(), .left_out = ~ShardSet().set(shard)};
-  Ballot stopped = 0;
   for (int tries = 0; tries < kTriesMax; ++tries) {
     const auto began = std::chrono::steady_clock::now();
-    const Result<bool> closed = close_days(layout, shard, days, entropy, ask, now, stopped);
+    const Result<bool> closed = close_days(layout, shard, days, entropy, ask, now);
     if (!closed) return fail(closed.error());
     if (*closed) return {};
     const auto took = std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - began);
     const Duration patience = (kPatienceMin + kAttemptsOfPatience * took) * (1 << tries);
-    const Result<ClosedDays> known = await_close(layout, these, ask, patience).and_then([&](bool) {
-      return read_closed_days(layout, shard, ask);
-    });
-    if (!known) return fail(known.error());
-    if (known->next_short_of(CloseStage::kDecided, days.front()) > days.back()) return {};
-    for (const Day day : days) stopped = std::max(stopped, known->state(day).highest);
+    if (Result<> waited = await_rival(layout, shard, days, ask, patience); !waited) return waited;
   }
   return fail("other runs keep closing the same days; let one of them finish");
 }
