@@ -129,7 +129,7 @@ bool is_whole(const Proposal& statement, std::span<const Row> rows) {
     const Section section = record.front().key.section();
     const CarId car = to_entry_key(record.front().key).car;
     cut_short |= record.size() != record.front().up;
-    if (section != Section::kStatements) without_legs.erase(car);
+    if (section == Section::kLegs) without_legs.erase(car);
     for (const Row& row : record) {
       if (section == Section::kStatements || section == Section::kDetails) weight += weight_of(row);
       if (section == Section::kStatements && !std::ranges::all_of(unpack_statement(row), is_adjustment))
