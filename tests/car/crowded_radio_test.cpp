@@ -1,4 +1,6 @@
 // Joining and finding a path while another stream shares the radio, and short messages are lost.
+#include <bit>
+
 #include "car/common/config.h"
 #include "support/trip_test.h"
 #include "wire/joining.h"
@@ -14,13 +16,17 @@ struct CrowdedRadio : TripTest {
     neighbour = trip->fleet.issue(wire::Role::kCar, 9, trip->entropy);
   }
 
+  void hear_neighbour(const std::vector<CarId>& cars) {
+    const wire::Offer offer{.stream = StreamId{9},
+                            .number = ++offers,
+                            .claim = {wire::Standing::kSending, 10s, {0.095, 0.3, 33ms}}};
+    for (const CarId car : cars)
+      trip->car(car).on_direct(wire::sign_offer(offer, neighbour), trip->now(), trip->now());
+  }
+
   void run_in_company(Duration span) {
-    for (const Instant end = trip->now() + span; trip->now() < end; trip->run(100ms)) {
-      const wire::Offer offer{.stream = StreamId{9},
-                              .number = ++offers,
-                              .claim = {wire::Standing::kSending, 10s, {0.095, 0.3, 33ms}}};
-      trip->car(kSender).on_direct(wire::sign_offer(offer, neighbour), trip->now(), trip->now());
-    }
+    for (const Instant end = trip->now() + span; trip->now() < end; trip->run(100ms))
+      hear_neighbour({kSender});
   }
 
   // With three receivers the stream is full. One of them restarts, and so many offers are then lost.
@@ -41,6 +47,43 @@ struct CrowdedRadio : TripTest {
   wire::Identity neighbour;
   uint32_t offers = 0;
 };
+
+// All three cars hear the other stream. Every tenth frame is lost, and so is whatever the viewers say of it.
+struct CrowdedReferences : CrowdedRadio {
+  // Of the times that the encoder asked, those when it was given a frame that a viewer did not have.
+  int wrong_answers(Codec codec) {
+    trip->car(kSender).start_streaming({.codec = codec});
+    trip->run(2s);
+    trip->loses = [](const wire::PacketHeader& header) { return header.frame % 10 == 0; };
+    trip->drops = [&](const Datagram& datagram) {
+      return datagram.path != Datagram::Path::kDirect ||
+             (datagram.kind() == Kind::kFeedback && trip->camera.next % 10 == 1);
+    };
+    int wrong = 0;
+    for (int frame = 0; frame < 200; ++frame) {
+      hear_neighbour({kSender, kNear, kFar});
+      trip->run_to_next_frame();
+      const ReferenceState state = trip->car(kSender).references(trip->now());
+      const auto age = static_cast<FrameNumber>(std::countr_zero(state.decoded));
+      wrong += age < 64 && !trip->missed(kNear, state.newest - age, state.newest - age + 1).empty() ? 1 : 0;
+      fresh += age < 3 ? 1 : 0;
+      trip->run(1ms);
+    }
+    return wrong;
+  }
+
+  int fresh = 0;
+};
+
+TEST_F(CrowdedReferences, AProgramsEncoderIsGivenOnlyFramesThatTheViewersHaveAcknowledged) {
+  EXPECT_EQ(wrong_answers(Codec::kVp8), 0);
+  EXPECT_GT(fresh, 150);
+}
+
+TEST_F(CrowdedReferences, TheBuiltInEncoderTakesSilenceForAnAcknowledgement) {
+  EXPECT_GT(wrong_answers(Codec::kTiles), 10);
+  EXPECT_GT(fresh, 150);
+}
 
 // The welcome's credit goes on tries that no relay hears, and then the direct link fails altogether.
 TEST_F(CrowdedRadio, ReceiversGetTheirCreditThoughEveryNoticeThatFollowsAFrameIsDropped) {

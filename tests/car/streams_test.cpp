@@ -1,4 +1,5 @@
 // Streams of every shape, and cars that restart, move or have wrong clocks.
+#include "car/common/config.h"
 #include "car/common/counter.h"
 #include "support/trip_test.h"
 
@@ -281,6 +282,30 @@ TEST_F(Stream, ASenderThatWakesDoesNotAnswerEachRequestThatWaited) {
   trip->run(250us);
   EXPECT_GE(trip->sent[Kind::kNotice], 2);
   EXPECT_LE(trip->sent[Kind::kNotice], 6);
+}
+
+struct DroppedPictures : TripTest {
+  // In 10 s, if the camera drops one picture in so many.
+  size_t notices(std::optional<double> station_share, int one_in) {
+    Plan plan = plan_for(30, 1000);
+    plan.policy->channel.station_share = station_share;
+    plan.policy->repair = false;
+    plan.policy->direct_resend = true;
+    begin(plan);
+    trip->run(2s);
+    trip->camera.period = [one_in, n = 0]() mutable { return ++n % one_in == 0 ? 100ms : 33ms; };
+    const size_t before = trip->sent[Kind::kNotice];
+    trip->run(10s);
+    return trip->sent[Kind::kNotice] - before;
+  }
+};
+
+TEST_F(DroppedPictures, MisledViewersAreToldUnderACarsLimitToo) {
+  EXPECT_EQ(notices(0.3, 30), notices({}, 30));
+}
+
+TEST_F(DroppedPictures, MisledViewersAreToldOnlyAFewTimesASecond) {
+  EXPECT_LT(notices({}, 5), notices({}, 1000) + 60);
 }
 
 TEST_F(Stream, AFrameThatIsOvertakenBeforeItIsOverdueIsStillShown) {

@@ -8,7 +8,7 @@
 
 #include <algorithm>
 
-#include "base/time.h"
+#include "base/frame.h"
 
 namespace sidelink::car {
 
@@ -19,8 +19,20 @@ inline constexpr Duration kRoutineWaitMax = 25ms;
 // A lesser request is less likely to rescue a frame, and leaves half of what has been saved to the others.
 enum class Sort : uint8_t { kRequest, kLesserRequest, kFeedback, kNotice };
 
+// Whether receivers may only complain, so that a frame is presumed decoded. The built-in encoder bears a
+// wrong guess, but a program's own is promised the truth.
+constexpr bool is_presumed(Codec codec) { return codec == Codec::kTiles; }
+
 struct Ration {
   Instant paid_until = kLongAgo;
+
+  // One message, if they keep that mean gap. After a pause, `saved` may go together.
+  bool take(Duration gap, int saved, Instant now) {
+    const Instant until = std::max(paid_until, now) + gap;
+    if (until - now > saved * gap) return false;
+    paid_until = until;
+    return true;
+  }
 };
 
 struct GapWait {

@@ -41,6 +41,7 @@ Receiver::Receiver(Context& context, RelayLink& link, CarId sender, StreamId str
       sender_(sender),
       stream_(stream),
       acknowledges_(is_acknowledged(welcome.codec)),
+      may_complain_(is_presumed(welcome.codec)),
       channel_(keys),
       key_(welcome.stream_key),
       clock_(welcome.timing.clock, context.policy().radio_delay_min),
@@ -300,7 +301,7 @@ void Receiver::tick(Instant now) {
 
 // In a burst a complaint would be lost too.
 bool Receiver::complains(Instant now) const {
-  return acknowledges_ && context_.channel.is_crowded(now) && detector_.loss_now() == 0 &&
+  return may_complain_ && context_.channel.is_crowded(now) && detector_.loss_now() == 0 &&
          assembler_.decoded() && !assembler_.key_wanted();
 }
 

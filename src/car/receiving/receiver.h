@@ -78,6 +78,7 @@ class Receiver {
   CarId sender_;
   StreamId stream_;
   bool acknowledges_;  // the encoder picks its references by what has been decoded
+  bool may_complain_;
   wire::Channel channel_;
   wire::Sealer key_;
   SenderClock clock_;

@@ -1,7 +1,5 @@
 #include "car/sending/sender.h"
 
-#include <bit>
-
 namespace sidelink::car {
 namespace {
 
@@ -10,28 +8,19 @@ constexpr Duration kRejoinWait = 6s;  // longer than a collision burst
 // Judging whether large frames can be afforded takes a pass over the whole window, so a verdict is kept.
 constexpr Duration kLargeJudgedFor = 250ms;
 
-constexpr Duration kAcknowledgerSilenceMax = 1s;
+// A stream that skips pictures all the time would spend a tenth of a limited car's air on saying so.
+constexpr Duration kMisledGap = 250ms;
+constexpr int kMisledSaved = 4 * kReceiversMax;
 
 // At 25 or 30 frames a second a gap can be exactly the longest allowed, and a fast clock must not end the
 // stream.
 constexpr Duration kGapSlack = kCaptureGapMax / wire::ClockBound::kDriftDivisor;
-
-// A wish for a key frame that was sent before the last one could have arrived is already met.
-constexpr Duration kKeyFrameFlight = 55ms;
 
 // Of feedback that came over cellular. A probe's wants a notice whenever the direct link has brought none for
 // a round, and a request names single packets only if others have come.
 bool shows_that_we_are_heard(const wire::Feedback& feedback) {
   if (feedback.requests.empty()) return !feedback.notice_wanted;
   return feedback.burst_loss == 0 && !feedback.requests.back().whole;
-}
-
-// A receiver that has none of the last eight frames has none that an encoder still keeps.
-constexpr uint32_t kRecentFrames = 8;
-constexpr Duration kTrailingMax = 250ms;  // which is as long as those take at 30 frames a second
-
-bool is_heard(const Watcher& watcher, Instant now) {
-  return now - watcher.last_heard <= kAcknowledgerSilenceMax;
 }
 
 }  // namespace
@@ -159,14 +148,12 @@ void Sender::number_frame(const SourceFrame& frame, Instant now) {
   }
   frame_count_ += frame_count_ == 0 ? 1 : frame.number - newest_;
   newest_ = frame.number;
-  presumption_.note_frame(frame, now);
+  references_.note_frame(frame, frame_count_, now);
   newest_capture_ = frame.capture;
-  if (!frame.reference) last_key_capture_ = frame.capture;
 }
 
 void Sender::earn(size_t bytes, Instant now) {
-  budget_.on_frame(newest_capture_, bytes, now,
-                   granter_.asked_small(newest_capture_) || newest_capture_ <= narrowed_capture_);
+  budget_.on_frame(newest_capture_, bytes, now, sizes_.asked_small(newest_capture_));
   context_.counters.add(Counter::kFramesSent);
   count_aired(now);
   if (budget_.below_floor()) context_.counters.add(Counter::kFramesBelowFloor);
@@ -238,143 +225,10 @@ void Sender::finish_frame(size_t bytes, Instant now) {
   }
 }
 
-bool Sender::waits_for_key(const Watcher& watcher, Instant capture) const {
-  return is_heard(watcher, capture) && watcher.key_wanted_at - last_key_capture_ > kKeyFrameFlight;
-}
-
-bool Sender::key_wanted(Instant capture) const {
-  const auto waits = [&](const Watcher& watcher) { return waits_for_key(watcher, capture); };
-  return !begun() || granter_.chain_broken() || std::ranges::any_of(audience_.watchers(), waits);
-}
-
 ReferenceState Sender::references(Instant capture) {
-  ReferenceState state;
-  state.least_bytes_per_s = least_bytes_per_s(context_.prices(budget_), context_.policy());
-  narrow_to_fair_share(state, capture);
-  if (!begun()) return state;
-  const bool hurries = context_.channel.wish() == wire::Wish::kUrgent && key_wanted(capture);
-  state.skip_wanted = state.small && !hurries && context_.channel.skips(capture);
-  if (state.skip_wanted) return state;
-  // A frame that is usually no larger than the smallest must not be asked to shrink after a dropped picture.
-  const bool may_shrink =
-      source_.nominal_bytes_per_s * to_seconds(context_.channel.period()) > kSmallestFrameBytes;
-  if (const size_t bytes = may_shrink ? granter_.size_wanted(capture) : 0;
-      bytes > 0 && (!state.small || bytes < state.bytes_wanted)) {
-    state.bytes_wanted = bytes;
-    state.small = true;
-    state.cause = granter_.narrowing();
-  }
-  find_common_frames(state, capture);
-  state.whole_wanted = granter_.ration().wants_whole(capture);
+  ReferenceState state = sizes_.choose(capture, begun(), key_wanted(capture));
+  if (begun() && !state.skip_wanted) references_.choose(state, capture, outlet_ == Outlet::kNone);
   return state;
-}
-
-uint64_t Sender::decoded_by(const Watcher& watcher, Instant capture) const {
-  const uint32_t behind = watcher.decoded ? newest_ - watcher.decoded->newest : UINT32_MAX;
-  if (behind >= 64) return 0;
-  const uint64_t told = uint64_t{watcher.decoded->mask} << behind;
-  if (!watcher.decoded->complains) return told;
-  return presumption_.extend(told, watcher.decoded_heard_at,
-                             outlet_ == Outlet::kNone && capture >= context_.channel.complaints_due());
-}
-
-bool Sender::has_none_of_last(const Watcher& watcher, uint32_t frames, Instant capture) const {
-  return static_cast<uint32_t>(std::countr_zero(decoded_by(watcher, capture))) >= frames;
-}
-
-// A receiver that has none of so many frames is behind. Among other streams, acknowledgements are further
-// apart, and one may be lost. All acknowledge the same frames, so it is also judged against the foremost.
-uint32_t Sender::frames_behind(Instant capture) {
-  const uint32_t per_feedback = context_.channel.frames_per_feedback(context_.channel.period(), capture);
-  const auto trailing = std::max<uint32_t>(per_feedback, kTrailingMax / context_.channel.period());
-  uint32_t frames = kRecentFrames + 2 * (per_feedback - 1);
-  for (const Watcher& watcher : audience_.watchers()) {
-    if (is_heard(watcher, capture))
-      frames = std::min<uint32_t>(frames, std::countr_zero(decoded_by(watcher, capture)) + trailing + 1);
-  }
-  return frames;
-}
-
-// Says since when frames have been built for a receiver that only now proves to lag.
-Instant Sender::review_lags(Instant capture) {
-  const Duration period = context_.channel.period();
-  const uint32_t frames = frames_behind(capture);
-  Instant since = kNever;
-  for (Watcher& watcher : audience_.watchers()) {
-    const bool sound = is_heard(watcher, capture) && watcher.state.burst_loss == 0;
-    if (!sound) watcher.lag.note_excused();
-    // Over cellular it acknowledges once a round, which at a slow camera is only a few frames.
-    const bool mute = capture - watcher.last_direct > kAcknowledgerSilenceMax;
-    if (watcher.lag.note(sound && (mute || has_none_of_last(watcher, frames, capture)), period, capture))
-      since = std::min(since, watcher.lag.since() - kRecentFrames * period);
-  }
-  return since;
-}
-
-void Sender::find_common_frames(ReferenceState& state, Instant capture) {
-  const Instant lagging_since = review_lags(capture);
-  const auto& watchers = audience_.watchers();
-  const auto heard = [&](const Watcher& watcher) { return is_heard(watcher, capture); };
-  // Nothing is known of one that is not heard. If others are, it makes do with a key frame now and then.
-  const bool doubts_silent =
-      std::ranges::none_of(watchers, heard) || capture - last_key_capture_ > kAcknowledgerSilenceMax;
-  const auto keeps_up = [&](const Watcher& watcher) {
-    return heard(watcher) && watcher.state.burst_loss == 0 && !watcher.lag.lags();
-  };
-  // Such a one makes a frame a key frame, or nearly as dear. Only where those do the others harm is that
-  // rationed.
-  const auto holds_back = [&](const Watcher& watcher) {
-    if (!heard(watcher)) return doubts_silent;
-    return watcher.lag.lags() || (!keeps_up(watcher) && (has_none_of_last(watcher, kRecentFrames, capture) ||
-                                                         waits_for_key(watcher, capture)));
-  };
-  const bool burdens_others = is_acknowledged(source_.codec) && !source_.chained &&
-                              std::ranges::any_of(watchers, keeps_up) &&
-                              std::ranges::any_of(watchers, holds_back);
-  if (burdens_others && lagging_since != kNever) granter_.ration().note_unasked(lagging_since, capture);
-  const bool spares_others = burdens_others && !granter_.may_burden_others(capture);
-  state.key_wanted = granter_.chain_broken();
-  state.newest = newest_;
-  state.decoded = frame_count_ < 64 ? (uint64_t{1} << frame_count_) - 1 : UINT64_MAX;
-  for (const Watcher& watcher : watchers) {
-    if (holds_back(watcher) ? spares_others : !heard(watcher)) continue;
-    state.key_wanted |= waits_for_key(watcher, capture);
-    state.decoded &= heard(watcher) ? decoded_by(watcher, capture) : 0;
-  }
-}
-
-// In whole packets, since a short one is as easily lost as a full one.
-std::optional<double> Sender::strained_bytes_per_s(const ReferenceState& state, Instant capture) const {
-  if (context_.channel.is_crowded(capture)) return {};
-  const double period_s = to_seconds(context_.channel.period());
-  const double usual = source_.nominal_bytes_per_s * period_s;
-  const double share = granter_.size_share();
-  const double packets =
-      std::max<double>(std::floor(share * usual / kPacketVideoBytes + 0.5), kSmallestFramePackets);
-  const double bytes = std::max(packets * kPacketVideoBytes, state.least_bytes_per_s * period_s);
-  return share < 1 && bytes < usual ? std::optional(bytes / period_s) : std::nullopt;
-}
-
-void Sender::narrow_to_fair_share(ReferenceState& state, Instant capture) {
-  SharedChannel& channel = context_.channel;
-  const std::optional<double> fair = channel.fair_bytes_per_s(capture);
-  const std::optional<double> strained = fair ? std::nullopt : strained_bytes_per_s(state, capture);
-  const std::optional<double> rate = budget_.narrow_to(strained ? strained : fair, capture);
-  channel.note_asked(0);
-  if (!rate || *rate * (channel.halved() ? 2 : 1) >= source_.nominal_bytes_per_s) return;
-  state.bytes_wanted = static_cast<size_t>(std::lround(*rate * to_seconds(channel.period())));
-  state.small = true;
-  narrowed_capture_ = capture;
-  state.cause = strained           ? Narrowing::kLoss
-                : channel.halved() ? Narrowing::kHalfRate
-                                   : Narrowing::kSharedChannel;
-  if (strained) return;
-  // What the cap adds to a squeezed frame is load too. Frames before the first are all key frames, which say
-  // little of the rest.
-  const bool squeezed = *fair < state.least_bytes_per_s;
-  if (begun())
-    channel.note_asked(squeezed ? std::lround(*fair * to_seconds(channel.period())) : state.bytes_wanted);
-  if (squeezed) state.least_bytes_per_s = 0;
 }
 
 void Sender::on_join(const wire::DirectDatagram& join, Instant arrived, Instant now) {
@@ -475,10 +329,9 @@ void Sender::on_feedback(CarId car, ByteView sealed, bool direct, Instant arrive
   });
   // A receiver that asks for a frame that does not exist has taken a stalled camera for a dead link. After
   // a pause of ours many such requests are waiting, and one notice answers them all.
-  // Under a car's limit pictures are skipped all the time, and such notices would take a tenth of its air.
-  const bool misled =
-      asks_ahead && arrived >= watcher->last_notice && !context_.policy().channel.station_share;
-  if (direct && (feedback->notice_wanted || misled)) notify(*watcher, now);
+  const bool misled = asks_ahead && arrived >= watcher->last_notice;
+  if (direct && (feedback->notice_wanted || (misled && misled_ration_.take(kMisledGap, kMisledSaved, now))))
+    notify(*watcher, now);
   if (!direct && feedback->notice_wanted) watcher->wants_notice = true;
 }
 

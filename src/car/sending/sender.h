@@ -8,7 +8,8 @@
 
 #include "car/path/relay_inquiry.h"
 #include "car/sending/granter.h"
-#include "car/sending/presumption.h"
+#include "car/sending/reference_choice.h"
+#include "car/sending/size_choice.h"
 
 namespace sidelink::car {
 
@@ -22,7 +23,7 @@ class Sender {
   void send_piece(const SourceFrame& piece, uint8_t index, Instant now);  // `index` is its place in its frame
   void skip_frame(Instant now);
   ReferenceState references(Instant capture);
-  bool key_wanted(Instant capture) const;
+  bool key_wanted(Instant capture) const { return references_.key_wanted(capture); }
   void note_unaired(size_t video_bytes, bool radio_dead);
   void note_waiting_video(size_t bytes, Instant now);
   void stop() { stopped_ = true; }  // no frame will follow
@@ -55,14 +56,6 @@ class Sender {
  private:
   void advertise(Instant now);
   bool wanted(const SourceFrame& frame, Instant now) const;
-  bool waits_for_key(const Watcher& watcher, Instant capture) const;
-  uint64_t decoded_by(const Watcher& watcher, Instant capture) const;  // bit i: frame newest_ - i
-  bool has_none_of_last(const Watcher& watcher, uint32_t frames, Instant capture) const;
-  uint32_t frames_behind(Instant capture);
-  Instant review_lags(Instant capture);
-  void find_common_frames(ReferenceState& state, Instant capture);
-  std::optional<double> strained_bytes_per_s(const ReferenceState& state, Instant capture) const;
-  void narrow_to_fair_share(ReferenceState& state, Instant capture);
   void wind_down(Instant now);
   bool owes_video() const;
   void open_frame(const SourceFrame& frame, Instant now);
@@ -96,15 +89,14 @@ class Sender {
   RelayInquiry inquiry_;  // while the stream is thin
   Audience audience_{context_, stream_, budget_, path_};
   Granter granter_{context_, stream_, source_, budget_, path_, audience_};
+  ReferenceChoice references_{context_, source_, audience_, granter_};
+  SizeChoice sizes_{context_, source_, budget_, granter_};
 
-  Presumption presumption_;
   uint64_t frame_count_ = 0;
   FrameNumber newest_ = 0;
   Instant newest_capture_;
   Instant last_capture_;          // of a frame that may not have been sent
   Instant gap_seen_at_ = kNever;  // when a tick first found no capture within kCaptureGapMax
-  Instant last_key_capture_ = kLongAgo;
-  Instant narrowed_capture_ = kLongAgo;  // the last that was kept to a fair share of the channel
   // What becomes of the pieces of the frame that is being encoded. A stream's first frame is gathered,
   // because its welcomes go before it and lend from all that it earns.
   enum class Outlet : uint8_t { kNone, kAir, kGathered } outlet_ = Outlet::kNone;
@@ -116,6 +108,7 @@ class Sender {
   // refers to it, or a first receiver is in time for it.
   std::vector<SourceFrame> held_;
   Ration notice_ration_;
+  Ration misled_ration_;
   GapWait notice_wait_;
   bool stopped_ = false;
   bool large_refused_ = false;

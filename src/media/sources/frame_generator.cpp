@@ -52,8 +52,8 @@ FrameGenerator::FrameGenerator(const GeneratorSettings& settings, uint64_t seed,
     : settings_(settings), identity_(mix(mix(seed) + raw(car))), number_(first) {}
 
 SourceInfo FrameGenerator::info() const {
-  // No decoder knows these bytes, and receivers acknowledge the frames of such a codec.
-  return {.codec = settings_.built_in ? Codec::kOther : Codec::kGenerated,
+  // These bytes are no tiles, but the lab's screens do not decode them.
+  return {.codec = settings_.built_in ? Codec::kTiles : Codec::kGenerated,
           .floor_bytes_per_s = settings_.floor_share * nominal_bytes_per_s(),
           .chained = settings_.keyframe_every > 1,
           .nominal_bytes_per_s = nominal_bytes_per_s()};
