@@ -8,8 +8,9 @@ constexpr Duration kRejoinWait = 6s;  // longer than a collision burst
 // Judging whether large frames can be afforded takes a pass over the whole window, so a verdict is kept.
 constexpr Duration kLargeJudgedFor = 250ms;
 
-// A stream that skips pictures all the time would spend a tenth of a limited car's air on saying so.
-constexpr Duration kMisledGap = 250ms;
+// Misled receivers get one notice for so much video. A thin stream that skips pictures all the time would
+// else spend a tenth of its air on saying so.
+constexpr double kVideoBytesPerMisled = 10'000;
 constexpr int kMisledSaved = 4 * kReceiversMax;
 
 // At 25 or 30 frames a second a gap can be exactly the longest allowed, and a fast clock must not end the
@@ -330,7 +331,9 @@ void Sender::on_feedback(CarId car, ByteView sealed, bool direct, Instant arrive
   // A receiver that asks for a frame that does not exist has taken a stalled camera for a dead link. After
   // a pause of ours many such requests are waiting, and one notice answers them all.
   const bool misled = asks_ahead && arrived >= watcher->last_notice;
-  if (direct && (feedback->notice_wanted || (misled && misled_ration_.take(kMisledGap, kMisledSaved, now))))
+  const Duration gap =
+      from_seconds(kVideoBytesPerMisled / std::max(budget_.stream_bytes_per_s(), kVideoBytesPerMisled));
+  if (direct && (feedback->notice_wanted || (misled && misled_ration_.take(gap, kMisledSaved, now))))
     notify(*watcher, now);
   if (!direct && feedback->notice_wanted) watcher->wants_notice = true;
 }
