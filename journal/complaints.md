@@ -88,3 +88,11 @@ With all six starting in the same instant it missed 24%, and 27 before, half of 
 An almost empty channel is only a point under the limit, because the street and the beacons take 7.5% of packets. Cellular could mend those, but it rescues 0.35% of the frames that are due.
 A stream of 0.29 Mbps earns 2.9 kB a second and lasts about 8 s, and a failover's reserve takes the first several seconds of that. So 10% of sent frames are refused for their cost while only 3.4% of the 8% is spent.
 With resends, which need no budget, the jam misses about 4%.
+
+## Only the built-in encoder
+
+The library promises a program's own encoder that a safe frame has been decoded, and silence proves no such thing: up to 6 of 2,950 advices named a frame that a receiver never got.
+Receivers of every other codec now acknowledge as before, and the sender presumes nothing for them, whatever they say. The same check then found 0 of 2,954.
+
+Notices to receivers that ask for a frame which was never made had been switched off under a car's limit. They are now rationed for everyone, at one for 10 kB of video.
+A fixed four a second was tried first. It was too few for a full stream whose camera halves its rate, which then bought 42 needless repairs.
