@@ -26,15 +26,8 @@ class FarFleet:
         self.relays: dict[int, subprocess.Popen[bytes]] = {}
         self.loads: list[subprocess.Popen[bytes]] = []
         self.udp_bytes = (time.monotonic(), 0)
-        listed = folder.with_suffix(".csv")
-        listed.write_text("id,address,latitude,longitude,metro,backhaul\n" + "".join(
-            f"{i},127.0.0.1:{7400 + i},{30 + i // per_metro + i % per_metro / 50},11.5,m{i // per_metro},"
-            f"10.9.0.1:{7400 + i}\n" for i in range(sites)))
-        subprocess.run([program, "init", folder, "--cars", "0", "--sites", listed], check=True,
-                       stdout=subprocess.DEVNULL)
-        for i in range(sites):
-            with (folder / f"relay-{i}.toml").open("a") as config:
-                config.write(f'query_listen = "0.0.0.0:{7400 + i}"\n{settings}\n')
+        if not folder.exists():
+            self._found(settings)
         self.line = subprocess.Popen([tools / "delay_line", f"--sites-per-metro={per_metro}", *link],
                                      stdout=subprocess.PIPE)
         assert self.line.stdout and self.line.stdout.readline()
@@ -42,6 +35,18 @@ class FarFleet:
         for words in ("link set lo up", "addr add 10.8.0.1/32 dev wan", "link set wan txqueuelen 20000 up",
                       "route add 10.9.0.1/32 dev wan src 10.8.0.1"):
             subprocess.run(["ip", *words.split()], check=True)
+
+    def _found(self, settings: str) -> None:
+        folder, per_metro, sites = self.folder, self.per_metro, self.sites
+        listed = folder.with_suffix(".csv")
+        listed.write_text("id,address,latitude,longitude,metro,backhaul\n" + "".join(
+            f"{i},127.0.0.1:{7400 + i},{30 + i // per_metro + i % per_metro / 50},11.5,m{i // per_metro},"
+            f"10.9.0.1:{7400 + i}\n" for i in range(sites)))
+        subprocess.run([self.program, "init", folder, "--cars", "0", "--sites", listed], check=True,
+                       stdout=subprocess.DEVNULL)
+        for i in range(sites):
+            with (folder / f"relay-{i}.toml").open("a") as config:
+                config.write(f'query_listen = "0.0.0.0:{7400 + i}"\n{settings}\n')
 
     def _follow_line(self, output: IO[bytes]) -> None:
         for line in output:
