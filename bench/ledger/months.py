@@ -56,7 +56,8 @@ class Months:
         self.fleet = fleet
         self.out = fleet.folder / "bill.csv"
         seeded = datetime.date.fromisoformat((fleet.folder / "seeded-on").read_text())
-        self.period = [f"--from={seeded - datetime.timedelta(days)}", f"--to={seeded - datetime.timedelta(1)}"]
+        first, last = (seeded - datetime.timedelta(age) for age in (days, 1))
+        self.period = [f"--from={first}", f"--to={last}"]
 
     def bill(self, what: str, *words: str) -> int:
         before = relays_cpu_s(self.fleet)
@@ -65,15 +66,16 @@ class Months:
         relays = relays_cpu_s(self.fleet) - before
         with self.out.open("rb") as bill:
             digest = hashlib.file_digest(bill, "sha256").hexdigest()[:8]
-        print(f"{what:<12}{took:6.1f} s {cpu:6.2f} + {relays:6.2f} CPU-s {memory:5.0f} MB  {digest}", flush=True)
+        print(f"{what:<12}{took:6.1f} s {cpu:6.2f} + {relays:6.2f} CPU-s {memory:5.0f} MB  {digest}")
         return total_of(self.out)
 
     def await_files(self) -> None:
         began, before, count = time.monotonic(), relays_cpu_s(self.fleet), -1
         while count != (count := len(list(self.fleet.folder.glob("data/*/days/*/*.day")))):
             time.sleep(5)
-        print(f"{count} files after {time.monotonic() - began:.0f} s and "
-              f"{relays_cpu_s(self.fleet) - before:.0f} CPU-s; relays' peak {relays_peak_mb(self.fleet):.0f} MB")
+        cpu = relays_cpu_s(self.fleet) - before
+        print(f"{count} files after {time.monotonic() - began:.0f} s and {cpu:.0f} CPU-s, "
+              f"in at most {relays_peak_mb(self.fleet):.0f} MB")
 
     def beside_duckdb(self, duckdb: Path, car: str, total: int) -> None:
         if not (self.fleet.folder / "lines.duckdb").exists():
