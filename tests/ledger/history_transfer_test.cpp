@@ -141,6 +141,7 @@ TEST_F(EmptiedHome, AFileComesWholeInAnswersOfAnySize) {
   const StreamId unknown = statement_id(day(1), 5);
   for (const uint64_t at_once : {uint64_t{100}, size - 1, size, size + 1, 2 * size, 100 * size}) {
     std::vector<StreamId> wanted;
+    wanted.reserve(expected.size() + 1);
     for (const auto& [statement, file] : expected) wanted.push_back(statement);
     wanted.insert(wanted.begin() + 1, unknown);
     std::map<StreamId, Bytes> taken;

@@ -17,7 +17,7 @@ Result<> try_each(const Epoch& epoch, Shard shard, const AskSite& ask,
       if (answer && answer->referral) return fail("it knows other homes of the shard");
       return answer;
     };
-    const Result<> done = attempt(homes[i], ask_home);
+    Result<> done = attempt(homes[i], ask_home);
     if (done) return done;
     if (passed_over && i < first_turns) {
       homes.push_back(homes[i]);
@@ -71,7 +71,7 @@ Result<> get_files(SiteId site, Shard shard, std::vector<StreamId>& statements, 
 
 Result<> try_homes(const Layout& layout, Shard shard, const AskSite& ask,
                    const std::function<Result<>(SiteId, const AskSite&)>& attempt) {
-  const Epoch tried = layout.epoch(shard);
+  const Epoch& tried = layout.epoch(shard);
   Result<> done = try_each(tried, shard, ask, attempt);
   if (done) return done;
   const Question of_no_day{.layout = layout.fingerprint(),

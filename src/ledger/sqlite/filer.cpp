@@ -13,7 +13,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kNiceness = 15;
+constexpr int kNiceness = 10;
 constexpr Duration kRoundInterval = 250ms;
 constexpr Duration kAfterWrite = 1s;  // more rows of the statement are likely to follow
 constexpr Duration kAfterFailure = 30s;
