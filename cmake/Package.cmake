@@ -19,7 +19,7 @@ configure_file(packaging/sidelink.pc.in sidelink.pc @ONLY)
 install(FILES ${PROJECT_BINARY_DIR}/sidelink.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 
 install(FILES packaging/sidelink-relay.service packaging/sidelink-car.service packaging/sidelink-close.service
-              packaging/sidelink-close.timer DESTINATION lib/systemd/system)
+              packaging/sidelink-close.timer packaging/sidelink-console.service DESTINATION lib/systemd/system)
 install(FILES packaging/60-sidelink.conf DESTINATION lib/sysctl.d)
 install(FILES LICENSE TYPE DOC RENAME copyright)
 install(FILES README.md CHANGELOG.md TYPE DOC)

@@ -7,6 +7,7 @@ import argparse
 import itertools
 import json
 import os
+import re
 import socket
 import statistics
 import subprocess
@@ -14,6 +15,7 @@ import sys
 import threading
 import time
 import urllib.request
+from bisect import bisect_left
 from collections.abc import Callable
 from contextlib import ExitStack, closing
 from pathlib import Path
@@ -25,7 +27,7 @@ import scripted_camera  # noqa: E402
 
 SMALL = (160, 90)  # Screens are read at this size.
 AREA = SMALL[0] * SMALL[1]
-SKY = (80, 12)
+LUMINANCE = [((max(level - 16, 0) / 219 + 0.055) / 1.055) ** 2.4 for level in range(256)]
 PORT = 29800
 Seen = list[tuple[float, bytes]]
 
@@ -126,10 +128,30 @@ def carry(stack: ExitStack, port: int, to: int, passes: Callable[[], bool]) -> N
     threading.Thread(target=forward, daemon=True).start()
 
 
-def luminance_of(picture: bytes) -> float:
-    """Of the sky, above a lost view's words."""
-    level = (picture[SKY[1] * SMALL[0] + SKY[0]] - 16) / 219
-    return float(((level + 0.055) / 1.055) ** 2.4)
+def turns_of(pictures: Seen, pixel: int) -> list[float]:
+    """The times at which its luminance has gone 0.1 the other way. WCAG's flash is two of those."""
+    turns, extreme, way = [], LUMINANCE[pictures[0][1][pixel]], 0.0
+    for at, picture in pictures:
+        change = LUMINANCE[picture[pixel]] - extreme
+        if change * way <= 0 and abs(change) >= 0.1:
+            turns.append(at)
+            way = change
+        if change * way > 0:
+            extreme += change
+    return turns
+
+
+def flashes_of(pictures: Seen) -> float:
+    """The most in any second, over a quarter of any third of the screen each way."""
+    columns, rows = SMALL[0] // 4, SMALL[1] // 3
+    turns = {(x, y): turns_of(pictures, 3 * y * SMALL[0] + 4 * x) for x in range(columns) for y in range(rows)}
+    most = 0
+    for start, _ in pictures:
+        counts = {place: bisect_left(its, start + 1) - bisect_left(its, start) for place, its in turns.items()}
+        for left, top in itertools.product(range(0, columns * 2 // 3 + 1, 2), range(0, rows * 2 // 3 + 1, 2)):
+            third = sorted(counts[left + x, top + y] for x in range(columns // 3) for y in range(rows // 3))
+            most = max(most, third[len(third) * 3 // 4])
+    return most / 2
 
 
 def film_of(clip: Path) -> scripted_camera.Film:
@@ -157,16 +179,15 @@ def measure_flashes(street: Street, stack: ExitStack, clip: Path) -> None:
     lens = stack.enter_context(closing(scripted_camera.Camera(film)))
     lens.send_to(PORT + 11)
     time.sleep(15)
-    pictures = [(at, luminance_of(picture), picture[AREA * 5 // 4 + 3 * SMALL[0] + 40] > 144)
-                for at, picture in seen if at > troubled]
-
-    def most_in_a_second(moments: list[float]) -> int:
-        return max((sum(at <= other < at + 1 for other in moments) for at in moments), default=0)
-
-    swings = [b[0] for a, b in itertools.pairwise(pictures) if abs(a[1] - b[1]) >= 0.1]
-    returns = [b[0] for a, b in itertools.pairwise(pictures) if a[2] and not b[2]]
-    print(f"The road came back {len(returns)} times, and {most_in_a_second(returns)} in its worst second."
-          f" The sky flashed {most_in_a_second(swings) / 2:g} times in its worst second.")
+    pictures = [each for each in seen if each[0] > troubled]
+    is_notice = [(at, len(set(picture[:SMALL[0]])) == 1 and picture[AREA * 5 // 4] > 134) for at, picture in pictures]
+    returns = [b[0] for a, b in itertools.pairwise(is_notice) if a[1] and not b[1]]
+    most = max((sum(at <= other < at + 1 for other in returns) for at in returns), default=0)
+    with urllib.request.urlopen(f"http://127.0.0.1:{PORT + 2}/metrics") as page:
+        counts = dict(re.findall(r"(?m)^sidelink_car_frames_(\w+)_total (\d+)", page.read().decode()))
+    print(f"The road came back {len(returns)} times, and {most} in its worst second. The screen flashed"
+          f" {flashes_of(pictures):g} times in its worst second. Of {counts['received']} frames that came,"
+          f" {counts['shown']} were shown and {counts['late']} were late.")
 
 
 def main() -> None:

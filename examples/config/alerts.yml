@@ -209,6 +209,16 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is not ready; its /ready says why"}
+      - alert: RadioKeysPublic
+        expr: count(sidelink_car_radio_keys_public == 1) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Anyone with the city file can follow {{ $value }} cars on the radio; rotate the fleet's key"}
+      - alert: RadioKeepsAnAddress
+        expr: count(sidelink_car_radio_keeps_an_address == 1) > 0
+        for: 15m
+        labels: {severity: info}
+        annotations: {summary: "{{ $value }} cars can be followed by an address that their radios keep; their logs say which"}
       - alert: CarBelowFloor
         expr: rate(sidelink_car_frames_below_floor_total[10m]) > 0.5 * rate(sidelink_car_frames_sent_total[10m])
         for: 30m

@@ -353,7 +353,9 @@ bool is_toml_text(std::string_view text) try {
 std::string toml_quoted(std::string_view text) {
   std::string quoted = "\"";
   for (const unsigned char letter : text) {
-    if (letter < 0x20 || letter == 0x7f || letter == '"' || letter == '\\') {
+    if (letter == '"' || letter == '\\') {
+      quoted += {'\\', static_cast<char>(letter)};
+    } else if (letter < 0x20 || letter == 0x7f) {
       quoted += fmt::format("\\u{:04x}", letter);
     } else {
       quoted += static_cast<char>(letter);

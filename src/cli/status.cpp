@@ -207,12 +207,13 @@ bool print_doubts(const Result<Verdict>& verdict, std::FILE* out) {
   return !verdict->recorded.endless;
 }
 
-// Relays that no car can reach are all ready. Says whether cars do reach them, as far as that can be known.
-bool print_cut(const std::vector<RelayReport>& reports, std::FILE* out) {
+// Relays that can repair nothing are all ready. Says whether repairs reach cars, as far as that can be known.
+bool print_stopped_repairs(const std::vector<RelayReport>& reports, std::FILE* out) {
   const std::vector<const node::RelayStatus*> relays = console::statuses_of(reports);
-  const auto cut = relays.size() == reports.size() ? console::find_cut(relays) : std::nullopt;
-  if (cut) fmt::print(out, "{} {}\n", cut->what, cut->advice);
-  return !cut;
+  auto found = relays.size() == reports.size() ? console::find_cut(relays) : std::nullopt;
+  if (!found) found = console::find_useless_repairs(relays);
+  if (found) fmt::print(out, "{} {}\n", found->what, found->advice);
+  return !found;
 }
 
 Result<int> run(const Options& options) {
@@ -226,7 +227,7 @@ Result<int> run(const Options& options) {
   (options.format == "json" ? print_json : print_table)(reports);
   if (options.format != "json") print_advice(reports, *city);
   std::FILE* remarks = options.format == "json" ? stderr : stdout;
-  const bool reached = print_cut(reports, remarks);
+  const bool reached = print_stopped_repairs(reports, remarks);
   const bool sound = print_doubts(judge_the_ledger(options, *member, reports), remarks);
   return reached && sound && std::ranges::all_of(reports, &RelayReport::ready) ? kExitOk : kExitFailed;
 }

@@ -33,18 +33,6 @@ constexpr std::array<std::pair<const char*, const char*>, kMissCauses.size()> kW
 
 double share(uint64_t part, uint64_t whole) { return static_cast<double>(part) / static_cast<double>(whole); }
 
-// As the alert RepairsRescueNothing.
-std::optional<Finding> find_useless_repairs(const Video& video) {
-  const uint64_t missed = frames_missed(video);
-  const uint64_t lost =
-      missed - std::min(missed, video.missed_repairs_off + video.missed_camera + video.missed_full_channel);
-  if (lost < kLostFramesMin || 50 * lost <= video.due || lost <= 50 * video.rescued) return {};
-  return Finding{
-      Health::kBad,
-      fmt::format("Repairs rescue next to nothing: {} frames, while {} were lost.", video.rescued, lost),
-      "Check whether the cells drop large datagrams, or have become slow."};
-}
-
 Finding judge_video(const Video& video) {
   if (video.due == 0) return {Health::kIdle, "No car here has reported watching in the last half minute."};
   const uint64_t missed = frames_missed(video);
@@ -92,6 +80,21 @@ Video recent_video(const node::RelayStatus& status) {
   return video;
 }
 
+// The frames of cars that had no relay are left out, since they are reported all at once as a cut ends.
+std::optional<Finding> find_useless_repairs(std::span<const node::RelayStatus* const> relays) {
+  Video video;
+  for (const node::RelayStatus* relay : relays) video += recent_video(*relay);
+  const uint64_t missed = frames_missed(video);
+  const uint64_t lost = missed - std::min(missed, video.missed_repairs_off + video.missed_camera +
+                                                      video.missed_full_channel + video.missed_no_relay);
+  if (lost < kLostFramesMin || 50 * lost <= video.due || lost <= 50 * video.rescued) return {};
+  return Finding{
+      Health::kBad,
+      fmt::format("Repairs rescue next to nothing: {} frames in the last half minute, while {} were lost.",
+                  video.rescued, lost),
+      "Check whether the cells drop large datagrams, or have become slow."};
+}
+
 std::optional<Finding> find_cut(std::span<const node::RelayStatus* const> relays) {
   double age_s = HUGE_VAL;
   for (const node::RelayStatus* relay : relays) {
@@ -122,9 +125,8 @@ std::vector<Finding> diagnose_site(const SiteReport& report) {
     return {{Health::kDown, fmt::format("Its relay does not answer: {}.", report.status.error().message),
              "Restart it, or check the way to it. If it is down, its cars use its neighbours."}};
   const node::RelayStatus& status = *report.status;
-  const Video video = recent_video(status);
-  std::vector<Finding> findings{judge_video(video)};
-  if (auto useless = find_useless_repairs(video)) findings.push_back(std::move(*useless));
+  std::vector<Finding> findings{judge_video(recent_video(status))};
+  if (auto useless = find_useless_repairs(std::array{&status})) findings.push_back(std::move(*useless));
   if (auto cut = find_cut(std::array{&status}); cut && status.recent.streams_lost >= kSiteCutStreamsMin)
     findings.push_back(std::move(*cut));
   if (status.admitted_share < 1)
@@ -146,13 +148,10 @@ std::vector<Finding> diagnose_fleet(const std::vector<SiteReport>& reports) {
              "Check the way to them, and that the console's key and city file are current."}};
   if (auto cut = find_cut(relays); cut && relays.size() == reports.size())
     findings.push_back(std::move(*cut));
-  Video video;
   std::set<uint32_t> twins;
-  for (const node::RelayStatus* relay : relays) {
-    video += recent_video(*relay);
+  for (const node::RelayStatus* relay : relays)
     twins.insert(relay->car_twins.begin(), relay->car_twins.end());
-  }
-  if (auto useless = find_useless_repairs(video)) findings.push_back(std::move(*useless));
+  if (auto useless = find_useless_repairs(relays)) findings.push_back(std::move(*useless));
   for (const uint32_t car : twins)
     findings.push_back({Health::kBad, fmt::format("Two cars are using the key of car {}.", car),
                         fmt::format("Run `sidelink revoke car {}`, and enrol each anew.", car)});

@@ -23,6 +23,9 @@ Video recent_video(const node::RelayStatus& status);
 // the rule of the alert RepairsCutOff.
 std::optional<Finding> find_cut(std::span<const node::RelayStatus* const> relays);
 
+// Whether their cars lose frames, and next to none are rescued, as in the alert RepairsRescueNothing.
+std::optional<Finding> find_useless_repairs(std::span<const node::RelayStatus* const> relays);
+
 // The worst comes first. A site has at least one.
 std::vector<Finding> diagnose_site(const SiteReport& report);
 std::vector<Finding> diagnose_fleet(const std::vector<SiteReport>& reports);

@@ -108,6 +108,11 @@ void Veil::put_on(Span datagram, uint8_t chain, WallTime wall) {
             static_cast<uint16_t>(chain << kChainShift | (day ^ day_mask(chain, datagram))));
 }
 
+std::optional<uint8_t> Veil::chain_of_offer(ByteView datagram) {
+  if (kind_of(datagram) != Kind::kOffer || datagram.size() < kHeadBytes) return {};
+  return ByteReader(datagram.subspan(kLabelAt)).get<uint16_t>() >> kChainShift;
+}
+
 void Veil::lift(Span datagram) {
   if (!can_be_veiled(datagram)) return;
   const auto label = ByteReader(datagram.subspan(kLabelAt)).get<uint16_t>();

@@ -19,6 +19,8 @@ class Veil {
   // Under that chain's key for the day of `wall`, or its last one.
   void put_on(std::span<uint8_t> datagram, uint8_t chain, WallTime wall);
   void lift(std::span<uint8_t> datagram);
+  // The chain that a veiled offer names. Nothing proves it.
+  static std::optional<uint8_t> chain_of_offer(ByteView datagram);
 
  private:
   struct Ready {

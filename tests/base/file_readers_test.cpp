@@ -73,6 +73,7 @@ TEST(TomlTable, QuotedTextStaysTextAndPathsFollowTheFile) {
   const std::string text = "a\"\n\\ é = 1";
   const TomlTable file = TomlTable::parse("name = " + toml_quoted(text) + "\nkey = 'k'", "in/f.toml").value();
   EXPECT_EQ(file.text("name", ""), text);
+  EXPECT_EQ(toml_quoted(R"(the "A" team)"), R"("the \"A\" team")");
   EXPECT_EQ(file.path("key", ""), std::filesystem::current_path() / "in/k");
   EXPECT_EQ(file.path("absent", ""), "");
 }

@@ -157,6 +157,18 @@ TEST(Following, TheLeaderIsKeptThroughABendHoweverFarAheadItIs) {
   }
 }
 
+TEST(Following, OrdinaryFixesMostlyTellTheLeaderWithinThreeSeconds) {
+  int quick = 0;
+  int wrong = 0;
+  for (uint64_t seed = 1; seed <= 300; ++seed) {
+    const FollowingVerdict verdict = judge_following(draw_following(seed, Gnss{}, false), 0);
+    quick += verdict.picked_s.value_or(INFINITY) <= 3.05 ? 1 : 0;
+    wrong += verdict.wrong ? 1 : 0;
+  }
+  EXPECT_GE(quick, 240);
+  EXPECT_LE(wrong, 2);
+}
+
 TEST(Following, ARoadsideCameraIsNeverTheCarAhead) {
   Drive drive = at_crossing();
   drive.actors.push_back({"roadside", lab::Run(north_to_corner(0), 10, 390).passing(390, -100), 0, true});

@@ -308,6 +308,8 @@ TEST_F(Answers, SaysWhyVideoIsBadAtASite) {
   EXPECT_THAT(why({{"frames_shown", 900}, {"frames_missed_slow_cell", 90}}),
               HasSubstr("bad: Repairs rescue next to nothing"));
   EXPECT_EQ(get("/v1/sites/0").at("history").size(), 4);
+  EXPECT_THAT(why({{"frames_shown", 800}, {"frames_missed_no_relay", 200}}),
+              HasSubstr("no working way to a relay"));
   EXPECT_EQ(get("/v1/sites/1").at("health"), "idle");
 }
 

@@ -5,12 +5,14 @@
 #include <deque>
 #include <random>
 
+#include "media/codec/plain_vp8_encoder.h"
+#include "media/decoding/key_picture.h"
 #include "media/display/display.h"
 #include "media/display/flash_guard.h"
 #include "media/display/overlay.h"
+#include "media/rtp/lost_view.h"
 #include "media/rtp/rtp_output.h"
 #include "media/sources/road.h"
-#include "support/known_bug.h"
 
 namespace sidelink::media {
 namespace {
@@ -171,19 +173,93 @@ TEST(Flashes, ADimmedRoadKeepsHalfItsContrast) {
   }
 }
 
-// The car cannot dim video that it does not decode.
-TEST(KnownBugOfFlashes, VideoThatIsPassedThroughCanFlashIfEachFrameThatArrivesIsAKeyFrame) {
-  RtpOutput output(Codec::kVp8, 1);
-  const auto shown = [&](int frame) {
-    const Instant now = Instant{1h} + frame * kFrameGap;
-    output.tick(now);
-    const ReceivedFrame key{.codec = Codec::kVp8,
-                            .number = static_cast<FrameNumber>(frame),
-                            .deadline = now + 20ms,
-                            .bytes = {0}};
-    return every_sixth(frame) && output.on_frame(key, now).value();
-  };
-  known_bug([&] { EXPECT_LT(flashing_area(day(), false, shown), kAreaMax); });
+// A player of an RTP output. Each frame that `arrives` is a key frame of that road, which the car cannot dim.
+struct PassedThrough {
+  PassedThrough(const Picture& road, std::optional<uint8_t> pale, const std::function<bool(int)>& arrives) {
+    const Bytes key = PlainVp8Encoder().encode(road, true).value().bytes;
+    RtpOutput output(Codec::kVp8, 1);
+    output.set_pale_level(pale);
+    const Instant start{1h};
+    output.tick(start - 2s);
+    play(output, key, start - 2s);
+    for (int frame = 0; frame < 120; ++frame) {
+      const Instant now = start + frame * (kFrameGap + 1us);
+      if (const Instant due = std::max(output.next_wakeup(), now - kFrameGap); output.next_wakeup() <= now) {
+        output.tick(due);
+        play(output, key, due);
+      }
+      if (!arrives(frame)) continue;
+      ++given;
+      std::ignore = output.on_frame({.codec = Codec::kVp8,
+                                     .number = static_cast<FrameNumber>(frame),
+                                     .deadline = now + 10ms,
+                                     .bytes = key},
+                                    now);
+      play(output, key, now);
+    }
+  }
+
+  void play(RtpOutput& output, const Bytes& key, Instant at) {
+    constexpr ptrdiff_t kHeaderBytes = 13;
+    Bytes frame;
+    for (const Bytes& packet : output.take_datagrams())
+      frame.insert(frame.end(), packet.begin() + kHeaderBytes, packet.end());
+    unchanged += frame == key ? 1 : 0;
+    if (std::exchange(last, frame) == frame) return;
+    meter.see(scaled_with_bars(decode_key_frame(Codec::kVp8, frame).value(), kSize), at);
+  }
+
+  FlashMeter meter;
+  Bytes last;
+  int given = 0;
+  int unchanged = 0;
+};
+
+TEST(Flashes, VideoThatIsPassedThroughDoesNotFlashAndEachFrameGoesOutAsItCame) {
+  EXPECT_GT(PassedThrough(day(), {}, every_sixth).meter.worst_area(), 0.9);
+  std::mt19937_64 random(87);
+  for (const Picture& road : {day(), flat({16}), flat({130}), flat({235}), flat({210, 16, 146})}) {
+    for (int trial = 0; trial < 6; ++trial) {
+      int next = 0;
+      const auto in_bursts = [&](int frame) {
+        if (frame < next) return false;
+        next = frame + static_cast<int>(random() % (1 + trial) == 0 ? 6 + random() % (1 + trial) : 1);
+        return true;
+      };
+      const PassedThrough player(road, pale_level_for(road), in_bursts);
+      EXPECT_LT(player.meter.worst_area(), kAreaMax) << trial;
+      EXPECT_EQ(player.unchanged, player.given) << trial;
+    }
+  }
+}
+
+TEST(Flashes, NoNoticeIsPaleBesideADarkRoadWithALampOrBrighterThanItsRoad) {
+  Picture night = flat({40});
+  fill(night, {300, 100, 40, 40}, {kWhite});
+  EXPECT_FALSE(pale_level_for(night));
+  for (const uint8_t level : {130, 180, 235}) {
+    fill(night, {0, 0, kSize.width, 60}, {level});
+    EXPECT_NEAR(pale_level_for(night).value(), level - 7, 6);
+  }
+}
+
+TEST(Flashes, ALossAfterASteadyViewHasItsUsualNoticeAndSoHasOneThatLasts) {
+  NoticeTurns turns;
+  Instant now{1h};
+  turns.note_road(now);
+  EXPECT_FALSE(turns.note_notice(now += 1s));
+  turns.note_road(now += 16ms);
+  EXPECT_TRUE(turns.note_notice(now += kViewLostAfter));
+  EXPECT_TRUE(turns.note_notice(now + 900ms));
+  EXPECT_FALSE(turns.note_notice(now + 1s));
+}
+
+TEST(Flashes, AKeyFrameOfEitherCodecGivesItsRoadsLightAndOtherBytesAreRefused) {
+  for (const Codec codec : {Codec::kVp8, Codec::kH264}) {
+    const Bytes key = lost_view_frame(codec, false, {}, 180);
+    EXPECT_NEAR(pale_level_for(decode_key_frame(codec, key).value()).value(), 175, 5);
+    EXPECT_FALSE(decode_key_frame(codec, ByteView(key).first(8)));
+  }
 }
 
 }  // namespace

@@ -379,6 +379,16 @@ TEST(UnverifiedLabel, EndsAtAFixedTimeAfterTheLastMarkedFrame) {
   EXPECT_EQ(warned, ".WWWWWWW..W");
 }
 
+TEST(Notes, SayThatACameraWhichWasAskedForByNumberIsNotTheRoadAhead) {
+  const auto warning = [](const Pose& camera, const Pose& own) {
+    return notes_for(CarId{7}, {.aside = aside_of(camera, own)}, SenderTrouble::kNone).warning;
+  };
+  EXPECT_EQ(warning({.heading = 0, .roadside = true}, {}), "NOT THE ROAD AHEAD: ROADSIDE CAMERA 7");
+  EXPECT_EQ(warning({.heading = 90}, {.heading = 0}), "NOT THE ROAD AHEAD: CAR 7");
+  EXPECT_EQ(warning({.heading = 350}, {.heading = 10}), "");
+  EXPECT_EQ(warning({.heading = 90}, {}), "");
+}
+
 TEST(Notes, NameTheCarAheadAndWhatADriverMustKnow) {
   EXPECT_EQ(notes_for(CarId{17}, {}, SenderTrouble::kNone), Notes{});
   EXPECT_EQ(notes_for(CarId{17}, {car::Whereabouts{41.6}}, SenderTrouble::kNone).caption,

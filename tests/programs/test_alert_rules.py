@@ -62,6 +62,8 @@ CASES: dict[str, tuple[int, Series]] = {
     "ClockWrong": (6, {"clock_wrong": (0, 1)}),
     "CredentialsRefusedAsExpired": (2, {"expired_credentials_total": (9, "0+1")}),
     "CarNotReady": (6, {"sidelink_car_ready": (1, 0)}),
+    "RadioKeysPublic": (16, {"sidelink_car_radio_keys_public": (0, 1)}),
+    "RadioKeepsAnAddress": (16, {"sidelink_car_radio_keeps_an_address": (0, 1)}),
     "CarBelowFloor": (32, {"sidelink_car_frames_sent_total": "0+1800",
                            "sidelink_car_frames_below_floor_total": ("0+800", "0+1000")}),
 }

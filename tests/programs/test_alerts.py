@@ -12,7 +12,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
-from fleet import GENERATED, Member, until, watching
+from fleet import GENERATED, SIDELINK, Member, until, watching
 from namespaces import NamespaceTest
 
 CONFIG = Path(__file__).parents[2] / "examples/config"
@@ -100,6 +100,8 @@ class Alerts(NamespaceTest):
         self.assertFalse(self.firing() & PAGES)
         self.drop_cellular("udp length > 600")
         self.await_page("RepairsRescueNothing")
+        until("status fails", lambda: subprocess.call([SIDELINK, "status"], cwd=self.folder, stdout=subprocess.DEVNULL))
+        self.assertIn("Repairs rescue next to nothing", self.sidelink("status", expect=1))
         self.drop_cellular()
         self.await_page("RepairsCutOff", SESSION_LASTS_S if SPEED > 1 else 0)
         self.assertIn("Cellular seems to be cut", self.sidelink("status", expect=1))

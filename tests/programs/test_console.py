@@ -1,11 +1,13 @@
 """`sidelink console` on a running fleet, through its API and in a real browser."""
 
 import json
+import re
 import ssl
 import subprocess
 import time
 import urllib.request
 from datetime import datetime
+from pathlib import Path
 from typing import Any
 from urllib.error import HTTPError
 
@@ -95,6 +97,12 @@ class Console(FleetTest, BrowserTest):
         until(f"{page} shows {words}", lambda: all(word in main.text for word in words))
         for _ in self.widths():
             self.assertEqual(main.find_elements(By.CSS_SELECTOR, "img, b > b, td > a > b"), [])
+
+    def test_the_packages_unit_serves_with_the_options_of_its_file(self) -> None:
+        unit = Path(__file__).parents[2] / "packaging/sidelink-console.service"
+        (command,) = re.findall(r"(?m)^ExecStart=/usr/bin/sidelink console (.*) \$OPTIONS$", unit.read_text())
+        self.serve(*command.replace("/etc/sidelink/", "").split())
+        self.assertEqual(len(self.get("/v1/sites")["rows"]), 3)
 
     def test_an_operator_finds_the_bad_site_the_trial_the_hour_and_the_bill(self) -> None:
         self.direct = {car: f"127.0.0.1:{free_port()}" for car in (1, 2)}

@@ -13,6 +13,7 @@ from raw_pipe import pictures_of
 
 ALONE = "[cellular]\nrepair = false\n"
 WIDTH, HEIGHT = 320, 180
+AMBER_U, NOTICE_U = 44, 120
 ROAD = f'[video]\nsource = "road"\nautostart = true\nwidth = {WIDTH}\nheight = {HEIGHT}\n'
 CORNER = '[[outputs]]\nname = "dash"\nwatch = "corner"\n'
 RAW = f'raw = "dash.y4m"\nwidth = {WIDTH}\nheight = {HEIGHT}\n'
@@ -71,6 +72,16 @@ class Corners(FleetTest):
         self.assertEqual([each["car"] for each in wait()["watching"]], [3])
         since_first = ours.log.read_text().partition("the camera at the corner is 2")[2]
         self.assertNotIn("no view round the corner", since_first)
+
+    def test_a_roadside_camera_that_is_watched_by_its_number_warns_from_its_first_picture(self) -> None:
+        self.found_city(2)
+        self.loopback_car(1, ALONE + watching(2) + RAW).start()
+        seen: list[bytes] = []
+        pictures = pictures_of(self.folder / "dash.y4m")
+        threading.Thread(target=lambda: seen.extend(p for p in pictures if p[-len(p) // 3] != NOTICE_U), daemon=True).start()
+        self.loopback_car(2, ALONE + ROAD + roadside(-35, 2, 90)).start()
+        until("it is shown", lambda: len(seen) > 10)
+        self.assertEqual({picture[WIDTH * HEIGHT + 1] for picture in seen[:10]}, {AMBER_U})
 
     def test_a_car_across_our_way_is_shown_only_once_it_is_known_to_be_on_no_bridge(self) -> None:
         self.found_city(2)

@@ -148,6 +148,19 @@ class FormerMembers(FleetTest):
             for car in (*cars, thief):
                 car.stop(9)
 
+    def test_a_car_that_missed_a_rotation_is_not_ready_until_it_has_the_list(self) -> None:
+        self.found_city(cars=3)
+        parked = self.keeping_old_files(3)
+        for words in (["rotate", "fleet"], ["renew", "--days", "120"], ["rotate", "fleet", "--finish"]):
+            self.sidelink(*words)
+        self.loopback_car(1, GENERATED, "site = 0").start()
+        parked.start()
+        until("it says what it lacks", lambda: "missed a rotation" in parked.call("GET", "/ready")[1])
+        self.assertEqual(parked.metric("ready"), 0)
+        shutil.copy(self.folder / "credentials.csv", self.folder / "stolen")
+        parked.reload()
+        until("it is ready, and reads offers", lambda: parked.metric("ready") and self.sees(parked))
+
     def test_a_fleet_of_0_7_0_streams_at_once_and_gets_secret_keys_by_a_rotation(self) -> None:
         self.found_city(cars=0)
         key = self.folder / "fleet.key"

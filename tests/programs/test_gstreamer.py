@@ -13,6 +13,7 @@ from collections.abc import Callable
 from fleet import until, watching
 from plugin import with_plugin
 from test_cameras import HEIGHT, PICTURE_BYTES, RAW, WIDTH, CameraTest, is_narrow
+from test_corner import roadside, stand
 from test_players import ROOT, is_lost
 
 MANUAL = (ROOT / "docs/integration.md").read_text()
@@ -74,6 +75,21 @@ class Elements(CameraTest):
         said: list[str] = []
         threading.Thread(target=said.extend, args=[map(str.strip, program.stdout or ())], daemon=True).start()
         return lambda order: print(order, file=program.stdin), said
+
+    def test_a_roadside_pipeline_is_shown_round_the_corner_and_never_without_its_banner(self) -> None:
+        self.loopback_car(1, OWN_PICTURES + roadside(-15, 2, 90))
+        ours = self.loopback_car(2, '[[outputs]]\nname = "dash"\nwatch = "corner"\n' + RAW).start()
+        self.show()
+        self.launch(self.sending())
+        stand(ours, 0, -15, 0, speed=9)
+
+        def roads() -> list[bytes]:
+            return [picture for picture, _ in self.seen if colour_of(picture)[1] < 100]
+
+        until("it is shown", lambda: stand(ours, 0, -15, 0) and len(roads()) > 10)
+        self.assertGreater(min(picture[WIDTH * HEIGHT + 1] for picture in roads()), 170)
+        stand(ours, 0, -15, 180, speed=9)
+        until("it goes", lambda: stand(ours, 0, -40, 180) and colour_of(self.seen[-1][0])[1] > 100)
 
     def test_each_format_arrives_in_its_true_colours(self) -> None:
         self.loopback_car(1, OWN_PICTURES)

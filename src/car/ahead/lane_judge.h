@@ -24,9 +24,12 @@ class LaneJudge {
     against_left_ += weight * (kLaneWidth / 2 - tame);
     against_right_ += weight * (kLaneWidth / 2 + tame);
     expected_ += weight * kLaneWidth / 2;
+    seconds_ += seconds;
     if (!judged_ && lane() == Lane::kUnknown) {
-      if (!rules_out_both()) return;
-      against_left_ = against_right_ = kEvidenceMax;
+      const Lane mean = lane_of_mean();
+      if (mean == Lane::kUnknown) return;
+      for (double* evidence : {&against_left_, &against_right_})
+        *evidence = mean == Lane::kOurs ? kEvidenceMax : std::copysign(kEvidenceMax, *evidence);
     }
     judged_ = true;
     for (double* evidence : {&against_left_, &against_right_})
@@ -46,17 +49,25 @@ class LaneJudge {
   static constexpr double kSure = 6;
   static constexpr double kEvidenceMax = 7;
   static constexpr double kRulesOut = 3.2;  // standard errors
+  // What is left of ordinary fixes' errors after so many seconds lasts, so that waiting tells little more.
+  static constexpr double kSecondsEnough = 3.9;
+  static constexpr double kOrdinaryEvidence = 1;  // in each second, at least
 
-  // The mean of all offsets is in our lane, and too far from the next for a car there to give it. A car near
-  // its lane's edge would otherwise never be decided.
-  bool rules_out_both() const {
+  // A car near its lane's edge would otherwise never be decided. So the mean of all offsets decides if it is
+  // clear of that edge, and either ordinary fixes have had their time, or it is too far from the next lane
+  // for a car there to give it.
+  Lane lane_of_mean() const {
     const double weaker = std::min(against_left_, against_right_);
-    return weaker > expected_ / 4 && weaker + expected_ >= kRulesOut * std::sqrt(2 * expected_);
+    const bool enough = seconds_ >= kSecondsEnough && expected_ >= kOrdinaryEvidence * seconds_;
+    if (weaker < -expected_ / 4) return enough ? Lane::kOther : Lane::kUnknown;
+    const bool rules_out = weaker + expected_ >= kRulesOut * std::sqrt(2 * expected_);
+    return weaker > expected_ / 4 && (enough || rules_out) ? Lane::kOurs : Lane::kUnknown;
   }
 
   double against_left_ = 0;
   double against_right_ = 0;
   double expected_ = 0;  // of a car in the middle of our lane
+  double seconds_ = 0;
   bool judged_ = false;
 };
 

@@ -31,6 +31,7 @@
   X(kRefusedNoPath, "refused_no_path", "Requests refused because a car has no working relay") \
   X(kRefusedCrowded, "refused_crowded", "Requests refused because the cell is crowded") \
   X(kOffersChecked, "offers_checked", "Offers whose signature was checked") \
+  X(kOffersUnderOtherKeys, "offers_under_other_keys", "Unreadable offers under the radio keys that a rotation brings") \
   X(kJoinsRefused, "joins_refused", "Receivers turned away because the stream has three") \
   X(kHandoffs, "handoffs", "Moves of a stream to a better relay") \
   X(kFailovers, "failovers", "Moves away from a relay that failed") \

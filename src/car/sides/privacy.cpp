@@ -26,7 +26,12 @@ void PrivacySide::veil_output() {
 ByteView PrivacySide::unveiled(ByteView datagram) {
   Bytes& lifted = parts_.privacy.lifted;
   lifted.assign(datagram.begin(), datagram.end());
-  if (wire::Veil* veil = parts_.privacy.current_veil()) veil->lift(lifted);
+  wire::Veil* veil = parts_.privacy.current_veil();
+  if (veil == nullptr) return lifted;
+  veil->lift(lifted);
+  const std::optional<uint8_t> chain = wire::Veil::chain_of_offer(datagram);
+  if (chain && chain != veil->keys().newest && !wire::parse_offer(lifted))
+    parts_.context.counters.add(Counter::kOffersUnderOtherKeys);
   return lifted;
 }
 

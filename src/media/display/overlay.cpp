@@ -13,6 +13,7 @@ constexpr Colour kCyan{170, 166, 56};  // unlike any marking on a road
 // 0.094, and a dimmed road has from 0 to 0.19.
 constexpr Colour kBrickRed{91, 120, 152};
 constexpr Colour kNoticeGrey{90, 134, 123};
+constexpr Colour kPink{0, 125, 138};  // at any brightness
 constexpr uint8_t kDimmedMax = 119;
 constexpr uint8_t kBlack = 16;
 constexpr Duration kMarkingHeld = 2s;
@@ -104,17 +105,18 @@ void draw_overlay(Picture& picture, const Overlay& overlay) {
   }
 }
 
-Picture lost_view(PictureSize size, std::string_view reason) {
+Picture lost_view(PictureSize size, std::string_view reason, std::optional<uint8_t> pale) {
   Picture picture(size);
   const int scale = size.width / 100;
+  const uint8_t ink = pale ? kBlack : kWhite;
   if (reason == kNoCameraAheadText || reason == kLookingText || reason == kNoCornerText) {
-    fill(picture, all_of(picture), kNoticeGrey);
-    Text(reason, scale / 2).draw_centred(picture, all_of(picture), kWhite);
+    fill(picture, all_of(picture), pale ? Colour{*pale} : kNoticeGrey);
+    Text(reason, scale / 2).draw_centred(picture, all_of(picture), ink);
     return picture;
   }
-  fill(picture, all_of(picture), kBrickRed);
-  Text(kViewLostText, scale).draw_centred(picture, all_of(picture), kWhite);
-  Text(reason, scale / 2).draw_centred(picture, {0, size.height / 2, size.width, size.height / 2}, kWhite);
+  fill(picture, all_of(picture), pale ? Colour{*pale, kPink.u, kPink.v} : kBrickRed);
+  Text(kViewLostText, scale).draw_centred(picture, all_of(picture), ink);
+  Text(reason, scale / 2).draw_centred(picture, {0, size.height / 2, size.width, size.height / 2}, ink);
   return picture;
 }
 

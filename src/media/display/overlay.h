@@ -51,7 +51,8 @@ inline constexpr std::string_view kNoCameraAheadText = "NO CAMERA AHEAD";
 inline constexpr std::string_view kNoCornerText = "NO CAMERA AT A CORNER";
 inline constexpr std::string_view kLookingText = "LOOKING FOR THE CAR AHEAD";
 
-// Says that the view is lost, and under that why, if a reason is given.
-Picture lost_view(PictureSize size, std::string_view reason = {});
+// Says that the view is lost, and under that why, if a reason is given. A `pale` one has dark words on that
+// level of luma, as NoticeTurns asks.
+Picture lost_view(PictureSize size, std::string_view reason = {}, std::optional<uint8_t> pale = {});
 
 }  // namespace sidelink::media

@@ -94,8 +94,8 @@ Bytes in_h264(const Picture& picture, bool odd) {
 
 }  // namespace
 
-Bytes lost_view_frame(Codec codec, bool odd, std::string_view reason) {
-  const Picture picture = lost_view(kSize, reason);
+Bytes lost_view_frame(Codec codec, bool odd, std::string_view reason, std::optional<uint8_t> pale) {
+  const Picture picture = lost_view(kSize, reason, pale);
   if (codec == Codec::kH264) return in_h264(picture, odd);
   return PlainVp8Encoder().encode(picture, true).value().bytes;
 }

@@ -12,6 +12,7 @@
 #include "base/frame.h"
 #include "base/result.h"
 #include "media/display/display.h"
+#include "media/display/notice_turns.h"
 #include "media/display/player_chain.h"
 
 namespace sidelink::media {
@@ -65,6 +66,10 @@ class RtpOutput {
 
   void set_lost_reason(std::string reason) { lost_reason_ = std::move(reason); }
 
+  // For video that nobody dims: what pale_level_for() says of the road that has last come back.
+  void set_pale_level(std::optional<uint8_t> level) { pale_level_ = level; }
+  bool shows_road() const { return turns_.shows_road(); }
+
  private:
   // A player asks only while it is sent something, so a stall of ours must not end its word.
   static constexpr Duration kQuestionLife = 800ms;
@@ -89,6 +94,8 @@ class RtpOutput {
   Instant lost_view_if_unsent_ = kLongAgo;
   bool lost_view_odd_ = false;
   std::string lost_reason_;
+  NoticeTurns turns_;
+  std::optional<uint8_t> pale_level_;
   Instant labels_until_ = kLongAgo;
   int labels_frames_ = 0;
   bool disguises_ = false;  // unverified frames, so that a player which has not asked for that drops them

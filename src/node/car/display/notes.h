@@ -27,10 +27,15 @@ struct UnverifiedLabel {
   bool stands = false;
 };
 
-// Where a camera is that the car has chosen, and that its screen must therefore name.
+// A camera that was asked for by its number, and that does not look along our road.
+enum class Aside : uint8_t { kNone, kCar, kRoadside };
+Aside aside_of(const Pose& camera, const Pose& own);
+
+// Where a camera is, as far as its screen must say so.
 struct Vantage {
   std::optional<car::Whereabouts> ahead;
   std::optional<car::Sighting> corner;
+  Aside aside = Aside::kNone;
 };
 
 Notes notes_for(CarId sender, const Vantage& vantage, SenderTrouble trouble, bool unverified = false);

@@ -8,6 +8,8 @@
 #include "base/file.h"
 #include "base/hash.h"
 #include "base/random.h"
+#include "media/decoding/key_picture.h"
+#include "media/display/drawing.h"
 #include "media/rtp/rtp_output.h"
 #include "node/io/ask.h"
 #include "node/io/ask_disk.h"
@@ -48,6 +50,38 @@ class Numbering {
  private:
   uint64_t name_;
   Descriptor memory_;
+};
+
+// Finds how pale a notice must be beside video that is passed through. A key frame is decoded only after it
+// has left, and on a thread that gives way to all others, so no frame waits for this.
+class LightMeter {
+ public:
+  LightMeter() {
+    thread_.loop().post([] { run_in_background("light-meter", kNiceness); });
+    thread_.start();
+  }
+
+  void look_at(const ReceivedFrame& key) {
+    if (busy_.exchange(true)) return;
+    thread_.loop().post([this, codec = key.codec, bytes = key.bytes] {
+      const Result<media::Picture> road = media::decode_key_frame(codec, bytes);
+      level_ = road ? media::pale_level_for(*road).value_or(kNone) : media::kWhite;
+      busy_ = false;
+    });
+  }
+
+  std::optional<uint8_t> pale_level() const {
+    const uint8_t level = level_;
+    return level == kNone ? std::nullopt : std::optional(level);
+  }
+
+ private:
+  static constexpr int kNiceness = 5;
+  static constexpr uint8_t kNone = 0;
+
+  std::atomic<bool> busy_ = false;
+  std::atomic<uint8_t> level_ = media::kWhite;  // which suits any road
+  LoopThread thread_;
 };
 
 // Has a timer of its own, because the player must go on being told that the view is lost after a watch ends.
@@ -115,8 +149,11 @@ class RtpScreen final : public Screen {
   ViewTrouble pass(const ReceivedFrame& frame) {
     return ask_at_once(thread_.loop(), [&] {
       const Instant now = system_now() + kSendTime;
+      const bool comes_back = !frame.reference && !output_.shows_road();
       const bool fresh = output_.on_frame(frame, now).value_or(false);
       transmit();
+      undimmed_ = passed_through;
+      if (undimmed_ && comes_back) meter_.look_at(frame);
       if (refused_) timer_.wake(output_.next_wakeup());
       if (fresh) return refused_ ? ViewTrouble::kNoPlayer : kShown;
       if (output_.would_lack_label(frame, now)) return ViewTrouble::kUnlabelled;
@@ -126,6 +163,7 @@ class RtpScreen final : public Screen {
 
   // A frame can only set a wake-up a whole kViewLostAfter ahead, so looking twice as often misses none.
   Instant tick(Instant now) {
+    output_.set_pale_level(undimmed_ ? meter_.pale_level() : std::nullopt);
     output_.tick(now);
     transmit();
     return std::min(output_.next_wakeup(), now + media::kViewLostAfter / 2);
@@ -156,6 +194,8 @@ class RtpScreen final : public Screen {
   const uint32_t run_ = static_cast<uint32_t>(SystemEntropy().next());
   Numbering numbering_;
   media::RtpOutput output_;
+  bool undimmed_ = false;  // The last frame was passed through.
+  LightMeter meter_;
   LoopThread thread_;
   Task timer_;
 };

@@ -75,7 +75,8 @@ class Screen {
   }
 
   const Traits traits;
-  bool must_dim = false;                // the frame that it is being given, which the view could not draw on.
+  bool passed_through = false;          // The view could not draw on the frame that it is being given,
+  bool must_dim = false;                // and would have dimmed it.
   std::atomic<bool> needs_key = false;  // A decoder beyond the screen has nothing to build on.
   std::shared_ptr<Witness> witness;     // of what it shows, for the driver's record; may be null
 };

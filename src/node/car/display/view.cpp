@@ -180,7 +180,8 @@ void View::present(const ReceivedFrame& frame, const Way& way) {
   // The screen's decoder then holds something other than the last frame that was encoded again here.
   if (std::exchange(stream_, frame.stream) != frame.stream || !renders(frame.codec)) plain_key_at_ = kLongAgo;
   way->dimmed = flashes_.dims(system_now());
-  screen_.must_dim = way->dimmed && !renders(frame.codec);
+  screen_.passed_through = !renders(frame.codec);
+  screen_.must_dim = way->dimmed && screen_.passed_through;
   if (!renders(frame.codec)) {
     if (!screen_.decode(frame)) return give_up();
     if (screen_.witness) screen_.witness->decoding(frame);

@@ -124,6 +124,14 @@ void Watches::check_place(Watch& watch, ReceivedFrame& frame) const {
   if (!watch.placed) frame.annex = wire::without_pose(frame.annex);
 }
 
+// It stands for as long as offers say nothing else.
+void Watches::note_aside(CarId sender, Watch& watch, const std::vector<car::HeardOffer>& offers) const {
+  const auto viewing = watch.viewings.find(Aim::kNumber);
+  const auto offer = std::ranges::find(offers, sender, &car::HeardOffer::car);
+  if (viewing != watch.viewings.end() && offer != offers.end() && offer->pose)
+    viewing->second.vantage.aside = aside_of(*offer->pose, fixes_.current(car_.now()));
+}
+
 void Watches::deliver(ReceivedFrame frame) {
   const CarId sender = frame.sender;
   if (sender == prepared_ && frame.reference) car_.change().ask_for_key_frame(sender);
@@ -136,7 +144,10 @@ void Watches::deliver(ReceivedFrame frame) {
   Watch& watch = found->second;
   watch.codec = frame.codec;
   if (!frame.annex.empty()) check_place(watch, frame);
-  if (!frame.reference) watch.key_at = frame.deadline;
+  if (!frame.reference) {
+    watch.key_at = frame.deadline;
+    note_aside(sender, watch, car_.core().offers(car_.now()));  // A first frame comes before any review.
+  }
   // Tiles are encoded again for a screen that wants regular key frames, so those are made in this car.
   const bool key_due =
       frame.codec != Codec::kTiles && frame.deadline - watch.key_at > kRegularKeyGap - kKeyFrameJourney;
@@ -204,6 +215,7 @@ void Watches::follow_offers() {
   const std::vector<car::HeardOffer> offers = car_.core().offers(car_.now());
   for (auto& [sender, watch] : watches_) {
     const auto offer = std::ranges::find(offers, sender, &car::HeardOffer::car);
+    note_aside(sender, watch, offers);
     if (offer != offers.end()) watch.codec = offer->codec;
     if (offer == offers.end() && !watch.joined) watch.codec.reset();
     const bool wanted =

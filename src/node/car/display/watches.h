@@ -87,6 +87,7 @@ class Watches {
   Instant review();
   void follow_offers();
   void check_place(Watch& watch, ReceivedFrame& frame) const;
+  void note_aside(CarId sender, Watch& watch, const std::vector<car::HeardOffer>& offers) const;
   void tell_outcomes();
   ViewTrouble review(CarId sender, const Watch& watch, Viewing& viewing);
   void annotate(CarId sender, Viewing& viewing);

@@ -28,6 +28,9 @@ void HealthPart::look() {
   const car::Car& core = car_.process->core();
   clock_monitor_.look(car_.clock.wall(), core.clock_error(), credential_, core.trust(), car_.clock.now());
   path_monitor_.look(core, car_.process->troubles().repairs, car_.cellular->counters().datagrams_in);
+  const Instant now = car_.process->now();
+  key_monitor_.look(core.counters()[car::Counter::kOffersUnderOtherKeys],
+                    core.relay() || !core.offers(now).empty(), now);
   log_change(shared_clock_logged_, core.shared_clock_state());
   version_monitor_.look(core.counters()[car::Counter::kOldVersion], "a car in range", car_.clock.now());
   for (const Overdue* work : {&streaming_.overdue(), &std::as_const(Busy::all())})
@@ -42,6 +45,13 @@ Result<> HealthPart::readiness() const {
         "this car's credential has been revoked, or has expired by a clock that reads {}. If it has expired, "
         "give it the list from `sidelink renew`, and reload it",
         text_of(car_.clock.wall()));
+  if (key_monitor_.missed_rotation(car_.process->now()))
+    return fail(
+        "the only offers that this car hears are under radio keys that it lacks, and no relay has answered "
+        "it. "
+        "Unless they are another fleet's, it has missed a rotation of the fleet's key: give it "
+        "credentials.csv, "
+        "and reload it");
   if (!car_.direct->down().empty()) return fail("{}", car_.direct->down());
   return disk_health().and_then([this] { return streaming_.readiness(); }).and_then([] {
     return Busy::all().check();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "node/car/disk/disk_writer.h"
+#include "node/car/health/key_monitor.h"
 #include "node/car/health/path_monitor.h"
 #include "node/car/parts/car_base.h"
 #include "node/service/clock_monitor.h"
@@ -31,6 +32,7 @@ class HealthPart {
   const StreamingPart& streaming_;
   const wire::Credential& credential_;
   ClockMonitor clock_monitor_;
+  KeyMonitor key_monitor_;
   PathMonitor path_monitor_;
   car::SharedClockState shared_clock_logged_{};
   VersionMonitor version_monitor_;
