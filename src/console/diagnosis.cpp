@@ -80,13 +80,15 @@ Video recent_video(const node::RelayStatus& status) {
   return video;
 }
 
-// The frames of cars that had no relay are left out, since they are reported all at once as a cut ends.
 std::optional<Finding> find_useless_repairs(std::span<const node::RelayStatus* const> relays) {
   Video video;
   for (const node::RelayStatus* relay : relays) video += recent_video(*relay);
   const uint64_t missed = frames_missed(video);
-  const uint64_t lost = missed - std::min(missed, video.missed_repairs_off + video.missed_camera +
-                                                      video.missed_full_channel + video.missed_no_relay);
+  const uint64_t lost =
+      missed - std::min(missed, video.missed_repairs_off + video.missed_camera + video.missed_full_channel);
+  // A cut's frames are reported all at once as it ends. Dropped datagrams give about half of theirs this
+  // cause.
+  if (5 * video.missed_no_relay > 4 * lost) return {};
   if (lost < kLostFramesMin || 50 * lost <= video.due || lost <= 50 * video.rescued) return {};
   return Finding{
       Health::kBad,

@@ -146,6 +146,15 @@ TEST(Corners, MostDrawnDrivesAreShownInTimeAndHardlyAnyWrongly) {
   EXPECT_LE(wrong, 2);
 }
 
+// The first are gentle and slow, and the last three turn by over a right angle.
+TEST(DrawnCorners, AViewLastsThroughItsBend) {
+  for (const uint64_t seed : {190, 293, 434, 465, 526, 597, 688, 770, 288, 1469, 2640}) {
+    const CornerVerdict verdict = judge_corner(draw_corner(seed, {.corner_at_s = kDrawnCornerAt}));
+    EXPECT_TRUE(verdict.in_time) << seed;
+    EXPECT_FALSE(verdict.broken) << seed;
+  }
+}
+
 TEST(Following, TheLeaderIsKeptThroughABendHoweverFarAheadItIs) {
   for (const double gap : {30, 100, 180}) {
     Drive drive = at_bend();

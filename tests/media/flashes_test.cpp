@@ -233,13 +233,13 @@ TEST(Flashes, VideoThatIsPassedThroughDoesNotFlashAndEachFrameGoesOutAsItCame) {
   }
 }
 
-TEST(Flashes, NoNoticeIsPaleBesideADarkRoadWithALampOrBrighterThanItsRoad) {
+TEST(Flashes, NoNoticeIsPaleBesideADarkRoadWithALampOrMuchBrighterThanItsRoad) {
   Picture night = flat({40});
   fill(night, {300, 100, 40, 40}, {kWhite});
   EXPECT_FALSE(pale_level_for(night));
   for (const uint8_t level : {130, 180, 235}) {
     fill(night, {0, 0, kSize.width, 60}, {level});
-    EXPECT_NEAR(pale_level_for(night).value(), level - 7, 6);
+    EXPECT_NEAR(pale_level_for(night).value(), level + 6, 7);
   }
 }
 
@@ -247,17 +247,19 @@ TEST(Flashes, ALossAfterASteadyViewHasItsUsualNoticeAndSoHasOneThatLasts) {
   NoticeTurns turns;
   Instant now{1h};
   turns.note_road(now);
-  EXPECT_FALSE(turns.note_notice(now += 1s));
+  EXPECT_FALSE(turns.note_notice(now += 1s, true));
   turns.note_road(now += 16ms);
-  EXPECT_TRUE(turns.note_notice(now += kViewLostAfter));
-  EXPECT_TRUE(turns.note_notice(now + 900ms));
-  EXPECT_FALSE(turns.note_notice(now + 1s));
+  EXPECT_FALSE(turns.note_notice(now += kViewLostAfter, false));
+  turns.note_road(now += 16ms);
+  EXPECT_TRUE(turns.note_notice(now += kViewLostAfter, true));
+  EXPECT_TRUE(turns.note_notice(now + 900ms, true));
+  EXPECT_FALSE(turns.note_notice(now + 1s, true));
 }
 
 TEST(Flashes, AKeyFrameOfEitherCodecGivesItsRoadsLightAndOtherBytesAreRefused) {
   for (const Codec codec : {Codec::kVp8, Codec::kH264}) {
     const Bytes key = lost_view_frame(codec, false, {}, 180);
-    EXPECT_NEAR(pale_level_for(decode_key_frame(codec, key).value()).value(), 175, 5);
+    EXPECT_NEAR(pale_level_for(decode_key_frame(codec, key).value()).value(), 186, 5);
     EXPECT_FALSE(decode_key_frame(codec, ByteView(key).first(8)));
   }
 }

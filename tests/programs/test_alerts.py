@@ -100,7 +100,8 @@ class Alerts(NamespaceTest):
         self.assertFalse(self.firing() & PAGES)
         self.drop_cellular("udp length > 600")
         self.await_page("RepairsRescueNothing")
-        until("status fails", lambda: subprocess.call([SIDELINK, "status"], cwd=self.folder, stdout=subprocess.DEVNULL))
+        status = [*self.hub, str(SIDELINK), "status"]
+        until("status fails", lambda: subprocess.call(status, cwd=self.folder, stdout=subprocess.DEVNULL))
         self.assertIn("Repairs rescue next to nothing", self.sidelink("status", expect=1))
         self.drop_cellular()
         self.await_page("RepairsCutOff", SESSION_LASTS_S if SPEED > 1 else 0)

@@ -10,6 +10,8 @@ namespace {
 // The car drives straight while its heading has changed by under so many degrees over so many metres.
 constexpr double kStraightDegrees = 4;
 constexpr double kStraightMetres = 12;
+// A gentle bend at a low speed can turn no more than that between two fixes, so its end takes longer to show.
+constexpr double kStraightAfterBendMetres = 18;
 constexpr double kMarkGap = 2;
 constexpr double kTurningMax = 200;  // metres. A road that winds on is approached afresh.
 
@@ -143,9 +145,10 @@ const Approach& Approaches::follow(const Pose& own, Instant now) {
   const auto metres_to = [&](const Mark& mark) { return offset_between(mark.position, here).length(); };
   if (marks_.empty() || (own.speed > 0.5 && metres_to(marks_.back()) >= kMarkGap))
     marks_.push_back({here, heading});
+  const bool in_bend = approach_ && std::abs(approach_->turned) >= kBendBegins;
+  const double straight = in_bend ? kStraightAfterBendMetres : kStraightMetres;
   // Between two fixes the heading stands still, which must not pass for a straight.
-  while (marks_.size() > 1 && metres_to(marks_[1]) >= std::max(kStraightMetres, 1.5 * own.speed))
-    marks_.pop_front();
+  while (marks_.size() > 1 && metres_to(marks_[1]) >= std::max(straight, 1.5 * own.speed)) marks_.pop_front();
   double swing = 0;  // An S-bend ends on the heading with which it began.
   for (const Mark& mark : marks_) swing = std::max(swing, std::abs(turn_between(mark.heading, heading)));
   const double noise = 2 * own.heading_error;

@@ -127,7 +127,9 @@ bool is_before_us(const Sighting& seen, const Approach& approach) {
   // Our heading lags our place by up to a fix, so the bend may be wider than the two make it.
   const double radius = 1.5 * std::abs(seen.us.east) / (1 - std::cos(angle));
   const double beyond = std::abs(seen.us.east) * std::abs(std::tan(to_radians(90 - std::abs(seen.looks))));
-  return left > -kAtCorner - beyond && left < kAtCorner + radius * (1 - std::sin(angle));
+  // A street that leads back the way we came meets our line beyond the bend.
+  const double folded = std::abs(seen.looks) > 90 ? beyond : 0;
+  return left > -kAtCorner - beyond && left < kAtCorner + folded + radius * (1 - std::sin(angle));
 }
 
 // It sees neither the corner nor the arm that we take.

@@ -14,7 +14,7 @@ constexpr int kWindowStep = 4;
 constexpr size_t kBrighterOneIn = 10;
 // Relative luminances. An ordinary notice makes no flash with a road under the first.
 constexpr double kDarkRoad = 0.19;
-constexpr double kUnderRoad = 0.04;
+constexpr double kOverRoad = 0.05;  // since the next road may be brighter
 
 double linear(double level) {
   const double share = std::clamp(level / 255, 0.0, 1.0);
@@ -49,7 +49,8 @@ std::optional<uint8_t> pale_level_for(const Picture& road) {
     }
   }
   if (bright <= kDarkRoad) return {};
-  return static_cast<uint8_t>(16 + 219 * (1.055 * std::pow(bright - kUnderRoad, 1 / 2.4) - 0.055));
+  return static_cast<uint8_t>(16 +
+                              219 * (1.055 * std::pow(std::min(1.0, bright + kOverRoad), 1 / 2.4) - 0.055));
 }
 
 }  // namespace sidelink::media

@@ -21,13 +21,13 @@ class NoticeTurns {
   }
   bool shows_road() const { return road_; }
 
-  // Whether the notice that goes out now is to be pale.
-  bool note_notice(Instant now) {
+  // Whether the notice that goes out now is to be pale. Beside a dark road it is not, and its turn waits.
+  bool note_notice(Instant now, bool bright_road) {
     if (std::exchange(road_, false)) {
       pale_ = !pale_ && now - since_ < kBriefRoad;
       since_ = now;
     }
-    return pale_ = pale_ && now - since_ < kPaleMax;
+    return pale_ = pale_ && bright_road && now - since_ < kPaleMax;
   }
 
  private:

@@ -108,7 +108,8 @@ void RtpOutput::tick(Instant now) {
   if (!display_.tick(now) && now < lost_view_at_) return;
   const bool unlabelled = lost_reason_.empty() && now < unlabelled_at_ + kViewLostAfter;
   const std::string reason = unlabelled ? std::string(kUnverifiedText) : lost_reason_;
-  const std::optional<uint8_t> pale = turns_.note_notice(now) ? pale_level_ : std::nullopt;
+  const std::optional<uint8_t> pale =
+      turns_.note_notice(now, pale_level_.has_value()) ? pale_level_ : std::nullopt;
   send(lost_view_frame(codec_, lost_view_odd_ = !lost_view_odd_, reason, pale), now, Content::kLostView);
   lost_view_if_unsent_ = lost_view_at_ = now + kLostViewEvery;
   chain_.note_broken();

@@ -57,7 +57,7 @@ class Numbering {
 class LightMeter {
  public:
   LightMeter() {
-    thread_.loop().post([] { run_in_background("light-meter", kNiceness); });
+    thread_.loop().post([] { run_in_background("light-meter", 0); });
     thread_.start();
   }
 
@@ -76,7 +76,6 @@ class LightMeter {
   }
 
  private:
-  static constexpr int kNiceness = 5;
   static constexpr uint8_t kNone = 0;
 
   std::atomic<bool> busy_ = false;
