@@ -144,10 +144,11 @@ def turns_of(pictures: Seen, pixel: int) -> list[float]:
 def flashes_of(pictures: Seen) -> float:
     """The most in any second, over a quarter of any third of the screen each way."""
     columns, rows = SMALL[0] // 4, SMALL[1] // 3
-    turns = {(x, y): turns_of(pictures, 3 * y * SMALL[0] + 4 * x) for x in range(columns) for y in range(rows)}
+    turns = {(x, y): turns_of(pictures, 3 * y * SMALL[0] + 4 * x)
+             for x in range(columns) for y in range(rows)}
     most = 0
     for start, _ in pictures:
-        counts = {place: bisect_left(its, start + 1) - bisect_left(its, start) for place, its in turns.items()}
+        counts = {at: bisect_left(its, start + 1) - bisect_left(its, start) for at, its in turns.items()}
         for left, top in itertools.product(range(0, columns * 2 // 3 + 1, 2), range(0, rows * 2 // 3 + 1, 2)):
             third = sorted(counts[left + x, top + y] for x in range(columns // 3) for y in range(rows // 3))
             most = max(most, third[len(third) * 3 // 4])
@@ -180,7 +181,8 @@ def measure_flashes(street: Street, stack: ExitStack, clip: Path) -> None:
     lens.send_to(PORT + 11)
     time.sleep(15)
     pictures = [each for each in seen if each[0] > troubled]
-    is_notice = [(at, len(set(picture[:SMALL[0]])) == 1 and picture[AREA * 5 // 4] > 134) for at, picture in pictures]
+    is_notice = [(at, len(set(picture[:SMALL[0]])) == 1 and picture[AREA * 5 // 4] > 134)
+                 for at, picture in pictures]
     returns = [b[0] for a, b in itertools.pairwise(is_notice) if a[1] and not b[1]]
     most = max((sum(at <= other < at + 1 for other in returns) for at in returns), default=0)
     with urllib.request.urlopen(f"http://127.0.0.1:{PORT + 2}/metrics") as page:

@@ -166,16 +166,28 @@ TEST(Following, TheLeaderIsKeptThroughABendHoweverFarAheadItIs) {
   }
 }
 
-TEST(Following, OrdinaryFixesMostlyTellTheLeaderWithinThreeSeconds) {
+// Of 300 drives with ordinary fixes.
+struct Picks {
+  Picks() {
+    for (uint64_t seed = 1; seed <= 300; ++seed) {
+      const FollowingVerdict verdict = judge_following(draw_following(seed, Gnss{}, false), 0);
+      quick += verdict.picked_s.value_or(INFINITY) <= 3.05 ? 1 : 0;
+      wrong += verdict.wrong ? 1 : 0;
+    }
+  }
+
   int quick = 0;
   int wrong = 0;
-  for (uint64_t seed = 1; seed <= 300; ++seed) {
-    const FollowingVerdict verdict = judge_following(draw_following(seed, Gnss{}, false), 0);
-    quick += verdict.picked_s.value_or(INFINITY) <= 3.05 ? 1 : 0;
-    wrong += verdict.wrong ? 1 : 0;
-  }
-  EXPECT_GE(quick, 240);
-  EXPECT_LE(wrong, 2);
+};
+
+TEST(Following, OrdinaryFixesMostlyTellTheLeaderWithinThreeSeconds) {
+  const Picks picks;
+  EXPECT_GE(picks.quick, 240);
+  EXPECT_LE(picks.wrong, 2);
+}
+
+TEST(KnownBugOfFollowing, OrdinaryFixesTellTheLeaderWithinThreeSecondsInNineteenOfTwentyDrives) {
+  known_bug([] { EXPECT_GE(Picks().quick, 285); });
 }
 
 TEST(Following, ARoadsideCameraIsNeverTheCarAhead) {

@@ -77,8 +77,8 @@ class Corners(FleetTest):
         self.found_city(2)
         self.loopback_car(1, ALONE + watching(2) + RAW).start()
         seen: list[bytes] = []
-        pictures = pictures_of(self.folder / "dash.y4m")
-        threading.Thread(target=lambda: seen.extend(p for p in pictures if p[-len(p) // 3] != NOTICE_U), daemon=True).start()
+        roads = (each for each in pictures_of(self.folder / "dash.y4m") if each[WIDTH * HEIGHT] != NOTICE_U)
+        threading.Thread(target=seen.extend, args=[roads], daemon=True).start()
         self.loopback_car(2, ALONE + ROAD + roadside(-35, 2, 90)).start()
         until("it is shown", lambda: len(seen) > 10)
         self.assertEqual({picture[WIDTH * HEIGHT + 1] for picture in seen[:10]}, {AMBER_U})
