@@ -35,7 +35,17 @@ Real Prometheus 2.42 with the shipped rules and 15 s between scrapes, three rela
 
 Two cars with one key are found by a run that is heard 10 s after a newer one began. That needs both at one relay. The ledger's homes see both runs wherever they drive, so they could find the rest.
 
-The dashboard's queries are run against that Prometheus. No Grafana was at hand, so its layout has not been seen.
+The dashboard's queries are run against that Prometheus. Neither Debian nor the conda-forge packages that we could get have Grafana, so its layout has not been seen.
+
+## `status`, and repairs that buy nothing
+
+`status` now has the console's finding too, over the relays' last half minute. As a cut ends, its frames are reported all at once, and would look the same. We first left out all frames whose cause is `no_relay`, and the real test then never failed:
+with large datagrams dropped, 24 of 47 lost frames had that cause, since the sender stops repairing. So the finding is withheld only if over four fifths have it.
+
+## A car that missed a rotation
+
+Relays do not answer a retired key, and cars cannot read its questions, so nothing can tell it. It does hear offers that name the other chain of radio keys and are noise under its own. It is not ready after 2 s of those, unless a relay has answered it or it has read any offer since it started.
+Another fleet's cars can give the same sign, so the reason says that, and it lapses after ten minutes. Such a car that is alone, or among others like it, still says that it is ready.
 
 ## Prometheus's own default
 

@@ -53,6 +53,33 @@ A leader was dropped 8 s after it turned, which was 2 s before we followed. It i
 Noisy velocities made up a turn in 2 of 1,000 straight jams, since two random headings in a row can agree. Ignoring headings that jitter mended that, and then missed real turns in two other tests.
 So they are still followed, but a turn of over 22° that only they show leaves the heading unknown. On a fresh seed that left 2 wrong in 40,000.
 
+### Deciding by the time
+
+That claim about 3 s was half wrong. Ordinary fixes err by about 0.7 m that lasts, so the test's odds were never real, and waiting for them mostly changed nothing. After 3.9 s of evidence, which is 2.4 s of hearing, a mean that is clear of the lane's edge now decides, either way.
+These are 4,000 drives from seed 11, with ordinary fixes on a straight road.
+
+| ours within, and another lane beyond, m | picked within 3 s | p95, s | wrong |
+| --- | ---: | ---: | ---: |
+| before | 62.9% | 11.8 | 5 |
+| **1.24, 2.06** | 87.2% | 10.7 | 5 |
+| 1.35, 1.65 | 90.2% | 10.6 | 7 |
+| 1.5, 1.8 | 92.6% | 4.2 | 12 |
+| 1.65, 1.65, so that there is no doubt at all | 94.5% | 3.2 | 16 |
+
+So 95% is out of reach of these fixes even with no doubt, which triples the views from the wrong lane. We took the last row that adds none. The same rule for rough fixes gave 73 wrong of 1,500 in place of 52, so it holds only up to an error of 2.3 m between the two cars.
+Deciding by evidence and not by time was quicker at the median, and had about half as many wrong again at the same rate. A lane camera's offset in each car's position would end this.
+
+A leader that is far ahead is another matter. Until we reach the start of its trail, 2° of heading over 100 m is a lane. The drives with a bend have gaps of up to 20 s, and so are slow even with corrected fixes.
+
+## Views that broke off in the bend
+
+We expected these at the bend's start, and a print of each cause showed otherwise. Of 45 in 3,000 drives, 26 were at 6 to 9 m/s in a gentle bend. There 12 m hold one or two fixes and under 8°, so the car took up a new straight in mid-bend, from which the camera no longer looked across.
+A bend now ends only after 18 m without a swing. 24 m gained nothing more. Five were bends of over 100°, whose corner lies beyond the bend itself. The two rules leave 14, with the same views in time. The rest are cameras that go unheard, rough altitudes, and cars that leave a roundabout.
+
+## A camera that is watched by its number
+
+It has no corner and so no plan. It gets the warning strip, from its first picture, if it stands at the roadside or faces over 45° from us. Video that is passed through is still shown bare, since someone asked for that very camera.
+
 ## A frozen camera at the roadside
 
 A car's movement is what convicts its camera, and a roadside camera never moves. Treating it as a car that stands showed a frozen street for good, as unverified. Treating it as one that moves would withhold every empty street from a network camera.

@@ -43,7 +43,7 @@ It is stricter than WCAG, and sidelink does nothing about a camera's own picture
 
 - A dimmed picture has half the contrast, on top of what a reduced frame has lost. The other choice at that moment is no picture.
 - The notices are brighter at night than they were.
-- Video that is passed through can still flash, as below.
+- Video that is passed through has [pale notices](#pale-notices) in its place.
 - A program with its own decoder is told when to dim, by `sidelink_frame_must_dim()`.
 
 ## A dimmed picture at an RTP output
@@ -65,6 +65,39 @@ On a busy machine a key frame of 45 kB in CABAC took 20 to 29 ms to decode and 1
 
 **This design (4cca2d10) was removed.** The check from outside failed with it: one viewer missed 7 frames that had arrived whole and in time, and put out 34 pictures that were not the sender's bytes. Another missed 26.
 Promises 1 and 5 come before the limit on flashes. The rule that a corner's video is never shown without its banner stays.
+
+## Pale notices
+
+**Decision (stands).** At an RTP output of passed-through video, a notice that follows a road of under 350 ms is pale if the one before it was not. The road's bytes and their times are untouched.
+
+A flash is a pair of opposing changes. Between a dark notice and a pale one, a point passes through the road without turning, so five returns a second make 2.5 flashes, whatever the road shows.
+
+| option | why it lost, or won |
+| --- | --- |
+| Ask for at most three key frames a second | A camera sends them unasked. |
+| Follow the key frame with a made-up H.264 frame whose weighted prediction halves it | H.264 cannot hide the key frame itself. |
+| A notice as bright as the road's mean, or a mosaic of it | Sky and trees share a third of the screen, and a mosaic that is fine enough is a stale road. |
+| Dark and white by turns | It needs no decoder and meets the letter of WCAG. At night it would put full white flashes where there were none. |
+| **Dark and pale by turns, as pale as the brightest tenth of any third of the road** | A dark road gets no pale notice at all. |
+
+These were worked out, and only the last was built. The key frame that ends a lost view is decoded after it has left, on a thread of its own, which has 184 ms. If it cannot be decoded here, pale is white.
+
+The first build put the pale level 0.04 under the road's, and let a turn pass while the road was dark. Under a bridge on the freeway clip it flashed 3.5 and 4.5 times. The level is now 0.05 over, and the turn waits.
+A model of the rule on seven clips gave at most 0.16 of a third of the screen (WCAG: 0.25), and holding the level for a second, or a rarer percentile, gained 0.04 at most. The first meter of `screens.py` counted every step of 0.1 at one pixel, and not only opposing ones, so it was replaced.
+
+`bench/corners/screens.py --flashes CLIP` read a GStreamer player's pixels behind two real cars, with 720p H.264 of which only each sixth frame arrived, for 10 s. The figure is the flashes in the worst second, over a quarter of any third of the screen.
+The road came back six times in that second. These are single runs on a shared machine.
+
+| clip | before | now | frames that were late now |
+| --- | ---: | ---: | ---: |
+| freeway by day | 5.5 | 2.5 | 0 of 137 |
+| suburb | 5.5 | 3 | 0 of 177 |
+| forest | 5.5 | 3 | 0 of 185 |
+| town by night | 4 | 3 | 0 of 182 |
+
+The first build also gave 4 by night once, on a machine so loaded that two thirds of its frames were late. The checks from outside of the promises and of the pictures both pass.
+
+The price is that dark parts of a bright road, which did not flash, now do so 2.5 times a second. A road that is a saturated red still changes to and from red at each return, and one that grows much brighter from one return to the next can pass the limit for a moment.
 
 ## Labels in other languages
 

@@ -23,8 +23,8 @@ double linear(double level) {
 
 double luminance_at(const Picture& picture, int x, int y) {
   const double luma = 1.164 * (picture.row(0, y)[x] - 16);
-  const double u = picture.row(1, y / 2)[x / 2] - 128;
-  const double v = picture.row(2, y / 2)[x / 2] - 128;
+  const int u = picture.row(1, y / 2)[x / 2] - 128;
+  const int v = picture.row(2, y / 2)[x / 2] - 128;
   return 0.2126 * linear(luma + 1.596 * v) + 0.7152 * linear(luma - 0.392 * u - 0.813 * v) +
          0.0722 * linear(luma + 2.017 * u);
 }

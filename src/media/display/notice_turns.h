@@ -5,6 +5,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "base/time.h"
 #include "media/picture/picture.h"

@@ -3,6 +3,8 @@
 // until anything has shown that the car's own keys work.
 #pragma once
 
+#include <utility>
+
 #include "base/time.h"
 
 namespace sidelink::node {
