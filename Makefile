@@ -20,7 +20,7 @@ TIME := virtual untimed timed
 ALL_ERRORS := -- -k 0
 export JOBS
 
-.PHONY: all demo test check ci-full tools test-arm64 stream-arm64 arm64-programs sanitize races races-programs sanitize-programs lint format package benchmarks bench-peers bench-relay bench-metro bench-ns3 clean help
+.PHONY: all demo test check ci-full tools test-arm64 stream-arm64 arm64-programs sanitize races races-programs sanitize-programs lint format package archive image benchmarks bench-peers bench-relay bench-metro bench-ns3 clean help
 .NOTPARALLEL:
 
 all: build/release/build.ninja  ## Build build/release/sidelink
@@ -44,7 +44,7 @@ ci-full:  ## Run what .ci/run leaves out: the sanitizers, the tests on ARM64 and
 	.ci/full
 
 tools:
-	@packages/install build test lint bench package arm64
+	@packages/install build test lint bench package portable arm64
 	@$(MAKE) --no-print-directory $(TEST_TOOLS) build/sysroot-arm64/shlibs
 
 sanitize: sanitize-programs  ## Run the tests under ASan and UBSan
@@ -73,6 +73,14 @@ package: build/$(PACKAGED)/build.ninja  ## Build the .deb files in build/package
 	@packages/install build package
 	cmake --build build/$(PACKAGED) -j $(JOBS) --target sidelink sidelink_api sidelink_gstreamer
 	cpack --config build/$(PACKAGED)/CPackConfig.cmake
+
+archive: build/$(PACKAGED)/build.ninja  ## Build an archive for any Linux with glibc 2.35; ARCH as for package
+	@packages/install build package portable
+	cmake --build build/$(PACKAGED) -j $(JOBS) --target sidelink sidelink_api
+	packaging/archive build/$(PACKAGED) $(ARCH)
+
+image: archive  ## Build that, and a container image of the relay and the console
+	packaging/image build/$(PACKAGED) $(ARCH)
 
 test-arm64: arm64-programs  ## Run the cores' and the codec's tests for ARM64 under emulation
 	{ echo "build/arm64/media_tests $(ARM64_MEDIA) 0 1"; \

@@ -110,9 +110,11 @@ struct TomlTable::Document {
   toml::table root;
   std::unordered_set<const toml::node*> used;
   std::map<const toml::table*, std::set<std::string>> absent;  // keys that were looked for
+  std::map<const toml::node*, std::string> sources;            // of values that are not the file's
   std::optional<Error> error;
 
   Error error_at(const toml::node& node, std::string_view name, std::string_view cause) const {
+    if (sources.contains(&node)) return {fmt::format("{}: {}", sources.at(&node), cause)};
     const auto line = std::max<uint32_t>(node.source().begin.line, 1);
     return {fmt::format("{}:{}: {}{}{}", path.string(), line, name, name.empty() ? "" : ": ", cause)};
   }
@@ -246,6 +248,11 @@ Result<TomlTable> TomlTable::remarked(std::string_view name) const {
   return parse(text, place_->document->path);
 }
 
+void TomlTable::overrule(std::string_view key, std::string_view text, std::string_view source) const {
+  Document& document = *place_->document;
+  document.sources[&document.root.insert_or_assign(key, std::string(text)).first->second] = source;
+}
+
 bool TomlTable::has(std::string_view key) const { return place_->peek(key) != nullptr; }
 bool TomlTable::is_list(std::string_view key) const { return has(key) && place_->peek(key)->is_array(); }
 bool TomlTable::is_text(std::string_view key) const { return has(key) && place_->peek(key)->is_string(); }
@@ -284,7 +291,10 @@ size_t TomlTable::choice(std::string_view key, std::optional<size_t> fallback,
 }
 
 std::filesystem::path TomlTable::path(std::string_view key, std::optional<std::string_view> fallback) const {
-  return place_->resolve(text(key, fallback));
+  const std::string typed = text(key, fallback);
+  if (std::error_code unknown; place_->document->sources.contains(place_->peek(key)))
+    return std::filesystem::absolute(typed, unknown);
+  return place_->resolve(typed);
 }
 
 std::vector<int64_t> TomlTable::integers(std::string_view key, int64_t min, int64_t max) const {

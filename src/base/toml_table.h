@@ -29,6 +29,10 @@ class TomlTable {
   std::optional<std::string> remark(std::string_view name) const;
   Result<TomlTable> remarked(std::string_view name) const;  // all such values, as the lines of a file
 
+  // Gives a key at the top of the file this text, in place of any that it has. An error in it names `source`,
+  // and a path in it is relative to the working folder.
+  void overrule(std::string_view key, std::string_view text, std::string_view source) const;
+
   bool has(std::string_view key) const;
   bool is_list(std::string_view key) const;
   bool is_text(std::string_view key) const;

@@ -1,4 +1,4 @@
-// `sidelink relay`: one site's relay, from its config file, until it is told to hand its cars over.
+// `sidelink relay`: one site's relay, until it is told to hand its cars over.
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
@@ -8,6 +8,7 @@
 
 #include "base/background.h"
 #include "cli/command.h"
+#include "cli/relay_options.h"
 #include "node/io/clock.h"
 #include "node/io/signals.h"
 #include "node/relay/relay_service.h"
@@ -64,8 +65,8 @@ void allow_all_descriptors() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
-Result<int> run(const std::string& path) {
-  const Result<node::RelayConfig> config = node::load_relay_config(path);
+Result<int> run(const RelayOptions& options) {
+  const Result<node::RelayConfig> config = options.load();
   if (!config) return fail(config.error());
   allow_all_descriptors();
   node::log_in_background();
@@ -92,10 +93,9 @@ Result<int> run(const std::string& path) {
   return exit_code;
 }
 
-Action define(CLI::App& options) {
-  const auto path = std::make_shared<std::string>();
-  options.add_option("-c,--config,config", *path, "The relay's config file")->required();
-  return [path] { return run(*path); };
+Action define(CLI::App& app) {
+  const auto options = std::make_shared<RelayOptions>(app);
+  return [options] { return run(*options); };
 }
 
 const Registration kRegistration({"relay", "Run one site's relay and its share of the ledger",

@@ -62,11 +62,12 @@ class Member:
             f'city = "city.toml"\nidentity = "{self.name}.key"\ndata = "data/{self.name}"\n'
             f'http = "{self.http}"\n{settings}\n'
         )
+        self.arguments: list[str] = []  # in place of the config file
         self.process: subprocess.Popen[bytes] | None = None
 
     def start(self) -> "Member":
         with self.log.open("ab") as log:
-            command = [*self.prefix, *self.program, self.role, "--config", str(self.config)]
+            command = [*self.prefix, *self.program, self.role, *(self.arguments or ["--config", str(self.config)])]
             process = self.process = subprocess.Popen(command, stdout=log, stderr=log)
         until(
             f"{self.name} is up", lambda: process.poll() is not None or self.call("GET", "/health")[0] == 200

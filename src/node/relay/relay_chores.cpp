@@ -104,4 +104,10 @@ DiskJob::Work RelayService::count_cars() {
   };
 }
 
+DiskJob::Work RelayService::look_at_files() {
+  return [this] {
+    if (file_watch_.has_settled_change()) loop_.post([this] { reload(); });
+  };
+}
+
 }  // namespace sidelink::node

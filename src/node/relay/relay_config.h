@@ -18,6 +18,7 @@ struct RelayConfig {
   relay::Config core;  // its limits
 };
 
+Result<RelayConfig> read_relay_config(const TomlTable& file);
 Result<RelayConfig> load_relay_config(const std::filesystem::path& path);
 
 }  // namespace sidelink::node

@@ -25,6 +25,7 @@ constexpr Duration kKeepAdmissionsEvery = 500ms;
 constexpr Duration kMarkEvery = 1s;
 constexpr Duration kOpenDaysEvery = 15s;
 constexpr Duration kCensusEvery = 10s;
+constexpr Duration kLookAtFilesEvery = 1s;
 
 // During a rotation the city may name either of the relay's two keys.
 bool has_key_of(const wire::Site& site, const wire::Identity& identity) {
@@ -68,7 +69,7 @@ Address own_address(const wire::Site& site) {
 }  // namespace
 
 RelayService::RelayService(EventLoop& loop, RelayConfig config, RelayMachine machine,
-                           MemberFiles member_files)
+                           MemberFiles member_files, FileWatch file_watch)
     : loop_(loop),
       config_(std::move(config)),
       machine_(std::move(machine)),
@@ -76,16 +77,19 @@ RelayService::RelayService(EventLoop& loop, RelayConfig config, RelayMachine mac
       site_(static_cast<SiteId>(member_files_.identity.credential.id)),
       sampler_(loop, [this] { return keep_sample(); }),
       alarm_reviewer_(loop, [this] { return review_alarms(); }),
+      file_watch_(std::move(file_watch)),
       admissions_keeper_(loop, data_disk_.loop(), kKeepAdmissionsEvery, [this] { return keep_admissions(); }),
       marker_(loop, data_disk_.loop(), kMarkEvery, [this] { return renew_mark(); }),
       open_day_seeker_(loop, data_disk_.loop(), kOpenDaysEvery, [this] { return look_for_open_days(); }),
-      census_taker_(loop, data_disk_.loop(), kCensusEvery, [this] { return count_cars(); }) {}
+      census_taker_(loop, data_disk_.loop(), kCensusEvery, [this] { return count_cars(); }),
+      file_watcher_(loop, files_.loop(), kLookAtFilesEvery, [this] { return look_at_files(); }) {}
 
 RelayService::~RelayService() = default;
 
 Result<std::unique_ptr<RelayService>> RelayService::open(EventLoop& loop, RelayConfig config,
                                                          RelayMachine machine) {
   if (const std::optional<double> cores = cpu_quota()) set_cpu_quota(*cores);
+  FileWatch file_watch(files_to_watch(config.member));
   fleet::Editions stored = load_editions(config.member.data);
   Delivered delivered;
   for (auto& edition : stored) {
@@ -96,7 +100,7 @@ Result<std::unique_ptr<RelayService>> RelayService::open(EventLoop& loop, RelayC
                         std::bind_front(learn_fleet_key, config.member), delivered);
   if (!member_files) return fail(member_files.error());
   std::unique_ptr<RelayService> service(
-      new RelayService(loop, std::move(config), std::move(machine), *member_files));
+      new RelayService(loop, std::move(config), std::move(machine), *member_files, std::move(file_watch)));
   if (delivered.root == member_files->city->trust.root().key) service->delivered_ = delivered;
   const Result<> started =
       service->check_listed(*member_files).and_then([&] { return service->start_core(); }).and_then([&] {
@@ -255,6 +259,7 @@ void RelayService::reload() {
   if (++reloads_asked_ > 1) return;
   delivered_during_reload_ = false;
   files_.loop().post([this, running = member_files_, delivered = delivered_] {
+    file_watch_.note_read();
     const Result<MemberFiles> loaded =
         load_member_files(config_.member, wire::Role::kRelay, clock_.wall(), &running, {}, delivered);
     loop_.post([this, loaded, if_refused = with_records_on_disk(config_.member, *running.city)] {

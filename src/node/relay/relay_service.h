@@ -19,6 +19,7 @@
 #include "node/relay/relay_process.h"
 #include "node/relay/relay_status.h"
 #include "node/service/clock_monitor.h"
+#include "node/service/file_watch.h"
 #include "node/service/http_server.h"
 #include "node/service/metrics.h"
 #include "node/service/version_monitor.h"
@@ -36,7 +37,7 @@ class RelayService {
   ~RelayService();
 
   // Reads the city file and the identity again, off the loop, and logs the outcome. On an error the old ones
-  // stay in use, with any new revocations.
+  // stay in use, with any new revocations. A relay does this by itself when one of its files has changed.
   void reload();
   void stop(std::function<void(RelayProcess::Counts)> done) { process_->stop(std::move(done)); }
   // For when that is done and the loop has stopped. It closes the ledger's file, after all that uses it, and
@@ -55,7 +56,8 @@ class RelayService {
     Histogram hold;
   };
 
-  RelayService(EventLoop& loop, RelayConfig config, RelayMachine machine, MemberFiles member_files);
+  RelayService(EventLoop& loop, RelayConfig config, RelayMachine machine, MemberFiles member_files,
+               FileWatch file_watch);
   Result<> check_listed(const MemberFiles& member_files) const;
   Result<> start_core();
   Result<std::unique_ptr<Workers>> open_workers();
@@ -80,6 +82,7 @@ class RelayService {
   DiskJob::Work renew_mark();
   DiskJob::Work look_for_open_days();
   DiskJob::Work count_cars();
+  DiskJob::Work look_at_files();
 
   // In relay_status.cpp.
   Sample sample() const;
@@ -121,12 +124,14 @@ class RelayService {
   std::optional<Deliveries> deliveries_;
   std::unique_ptr<ledger::QueryServer> queries_;
   std::unique_ptr<HttpServer> http_;
+  FileWatch file_watch_;  // on the thread of `files_`
   LoopThread files_;      // for reloads, which a data folder that hangs must not hold up
   LoopThread data_disk_;  // for whatever touches that folder
   DiskJob admissions_keeper_;
   DiskJob marker_;
   DiskJob open_day_seeker_;
   DiskJob census_taker_;
+  DiskJob file_watcher_;
 };
 
 }  // namespace sidelink::node

@@ -374,6 +374,11 @@ RenewalRead read_renewal(const std::filesystem::path& data, wire::Trust known) {
   return {std::move(found), std::move(known)};
 }
 
+std::vector<std::filesystem::path> files_to_watch(const MemberConfig& config) {
+  if (std::error_code error; exists(config.city.parent_path() / wire::kFleetKeyName, error)) return {};
+  return {config.city, config.identity, list_path(config)};
+}
+
 void log_reload(const Result<>& outcome) {
   if (outcome)
     spdlog::info("reloaded the city file and the identity");

@@ -81,6 +81,9 @@ void keep_city(const MemberConfig& config, const wire::City& city);
 void note_signed_city(const std::filesystem::path& data, const MemberFiles& files);
 // Those of the member's city file as it is now, if that lies beside the fleet's key.
 std::optional<wire::Trust> records_of_original(const MemberConfig& config);
+// The files that a reload reads. There are none beside the fleet's key, where a change is only a draft until
+// it is applied.
+std::vector<std::filesystem::path> files_to_watch(const MemberConfig& config);
 void log_reload(const Result<>& outcome);
 
 }  // namespace sidelink::node
