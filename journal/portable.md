@@ -4,8 +4,8 @@
 
 **Decision.** The release build is packed with Debian's own shared libraries, found through an RPATH. So the archive holds the very code that the tests ran, and there is no second build.
 
-Of 46 libraries and our three files, one needed more than glibc 2.35: `libstdc++`, for `arc4random`. It is linked again from the compiler's archive, with that function inside.
-The result lacks 61 symbols that only programs from compilers of before 2015 use. The script refuses to pack anything that needs a newer glibc.
+Of 45 libraries and our three files, one needed more than glibc 2.35: `libstdc++`, for `arc4random`. It is linked again from the compiler's archive, with that function inside.
+The result lacks 61 symbols that are kept only for programs from old compilers. The script refuses to pack anything that needs a newer glibc.
 
 | option | why it lost |
 | --- | --- |

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from fleet import GENERATED, FleetTest, Member, free_port, until, watching
 
+BALANCER = Path(__file__).with_name("balancer.py")
 QUIET_S = 3  # longer than a relay takes to notice a change
 
 
@@ -39,12 +40,13 @@ class Pods(FleetTest):
         volume = self.mount()
         for site, address in enumerate(self.addresses):
             own = f"127.0.0.{site + 2}:{free_port()}"
-            balancer = subprocess.Popen([sys.executable, Path(__file__).with_name("balancer.py"), address, own])
+            balancer = subprocess.Popen([sys.executable, BALANCER, address, own])
             self.addCleanup(self.enterContext(balancer).kill)
             pod = self.member("relay", site)
             pod.arguments = ["--data", str(self.folder.parent / f"disk-{site}")]
             pod.prefix = ["env", f"SIDELINK_SITE={site}", f"SIDELINK_CITY={volume}/city.toml",
-                          f"SIDELINK_LISTEN={own}", f"SIDELINK_HTTP={pod.http}", "SIDELINK_DATA=/proc/overruled"]
+                          f"SIDELINK_LISTEN={own}", f"SIDELINK_HTTP={pod.http}",
+                          "SIDELINK_DATA=/proc/overruled"]
             self.relays.append(pod.start())
         until("the relays are ready", lambda: all(relay.ready() for relay in self.relays))
 
