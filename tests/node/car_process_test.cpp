@@ -37,7 +37,9 @@ struct StallingPort : Port {
       sent.emplace_back(bytes.begin(), bytes.end());
   }
   Unaired take_unaired() override { return {std::exchange(dropped_bytes, 0), false, stuck_bytes}; }
-  void flush() override {}
+  void flush() override {
+    if (std::ranges::count(sent, wire::Kind::kResend, wire::kind_of) > 0 && before_resend) before_resend();
+  }
 
   Batch receive() override {
     if (!waiting_by(clock.time)) return {};
@@ -59,6 +61,7 @@ struct StallingPort : Port {
   size_t stuck_bytes = 0;
   size_t* video_goes_to = nullptr;  // one of those, and not the air
   Duration stall{};
+  std::function<void()> before_resend;
   Bytes held;
   Arrival arrival;
 };
@@ -177,6 +180,32 @@ TEST_F(SendingProcess, TellsOfANeedForAKeyFrameWithoutWaitingForTheNextFrame) {
   receiver.note_decode_failed(CarId{1});
   run(3ms);
   EXPECT_TRUE(sender.key_wanted());
+}
+
+TEST_F(SendingProcess, ThatIsStalledBeforeAResendLeavesAnswersNoRequestFromMeanwhile) {
+  CarProcess sender(loop_, clock_, {direct_, {Address{}}, cellular_}, config_of(1),
+                    [](const ReceivedFrame&) {});
+  car::Car receiver(config_of(2), entropy_, clock_.wall(), clock_.time);
+  sender.change().start_streaming(camera_.info());
+  ASSERT_TRUE(receiver.watch(CarId{1}, clock_.time));
+  size_t requests_meanwhile = 0;
+  direct_.before_resend = [&] {
+    if (requests_meanwhile > 0) return;
+    for (const Instant end = clock_.time + 12ms; clock_.time < end; clock_.time += 200us) {
+      receiver.tick(clock_.time);
+      receiver.veil_output();
+      for (Bytes& datagram : std::exchange(receiver.output().direct, {}))
+        direct_.waiting.emplace_back(clock_.time + 400us, std::move(datagram));
+    }
+    requests_meanwhile = direct_.waiting.size();
+  };
+  for (int frame = 0; frame < 30; ++frame) {
+    ASSERT_TRUE(sender.send_frame(*camera_.next(clock_.time, sender.references(clock_.time))));
+    if (frame == 29) direct_.sent.erase(direct_.sent.begin() + 3);
+    for (const Instant end = clock_.time + 33ms; clock_.time < end;) step(receiver, clock_.time, sender);
+  }
+  EXPECT_GT(requests_meanwhile, 1U);
+  EXPECT_EQ(sender.core().counters()[car::Counter::kPacketsResent], 1U);
 }
 
 TEST_F(SendingProcess, AndItsViewerSpendNothingUntilVideoHasLeftTheRadio) {

@@ -45,6 +45,7 @@ struct Context {
   ModemSleep modem_sleep;
   Troubles troubles;
   Output output;
+  Instant resends_sent_at = kLongAgo;  // the last ones, as the driver said; kNever while they are in `output`
   Counters<Counter> counters;
   SharedChannel channel{config.policy.channel, raw(writer)};
   AirGauge& air = channel.air();

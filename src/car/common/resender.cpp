@@ -53,9 +53,19 @@ double Resender::chance(size_t packets, const Race& race, Instant now) const {
   return std::pow(1 - std::pow(race.loss, rounds), count);
 }
 
+// A request that was made while we were held up between a tick and the radio does not show its copy overdue.
+void Resender::confirm_copies() {
+  if (context_.resends_sent_at == kNever) return;
+  for (auto& [name, copy] : copies_) {
+    if (copy.left != kNever && !std::exchange(copy.confirmed, true))
+      copy.left = std::max(copy.left, context_.resends_sent_at);
+  }
+}
+
 bool Resender::answer(FrameNumber frame, std::span<const Packet> packets, const Race& race, double worth,
                       Instant now) {
   std::erase_if(copies_, [&](const auto& each) { return each.second.send_by < now - kFrameDeadline; });
+  confirm_copies();
   std::vector<Packet> due;
   size_t bytes = 0;
   for (const Packet& packet : packets) {
@@ -91,11 +101,13 @@ void Resender::tick(Instant now) {
   if (!wait_.is_begun() || (context_.channel.is_crowded(now) && !context_.channel.gap_has_come(wait_, now)))
     return;
   wait_ = {};
+  confirm_copies();
   for (auto& [name, copy] : copies_) {
     if (copy.left != kNever || now > copy.send_by) continue;
     note_queued(1, now);
     copy.left = radio_free_at_;
     context_.output.direct.push_back(std::move(copy.datagram));
+    context_.resends_sent_at = kNever;
     context_.counters.add(Counter::kPacketsResent);
   }
 }

@@ -79,7 +79,10 @@ class Resender {
     Bytes datagram;  // until it leaves
     Instant send_by;
     Instant left = kNever;  // the radio
+    bool confirmed = false;  // by the driver's word on when it was sent
   };
+
+  void confirm_copies();
 
   Context& context_;
   StreamId stream_;

@@ -89,6 +89,10 @@ void SendingSide::keep_to_limit(Instant now) {
   parts_.context.channel.keep_to_limit(parts_.context.output.direct, now);
 }
 
+void SendingSide::note_sent(Instant now) {
+  parts_.context.resends_sent_at = std::min(parts_.context.resends_sent_at, now);
+}
+
 void SendingSide::note_unaired(size_t video_bytes, bool dead, Instant now) {
   parts_.outbound.radio_dead_since = dead ? std::min(parts_.outbound.radio_dead_since, now) : kNever;
   if (!parts_.outbound.sender || !parts_.outbound.sender->begun()) return;

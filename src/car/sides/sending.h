@@ -18,6 +18,8 @@ class SendingSide {
   void set_radio_queue(size_t bytes);  // still waiting for the direct radio; say it just before references()
   // Once for each output, just before it is sent. It drops what `station_share` has no room for.
   void keep_to_limit(Instant now);
+  // And just after it, by a new reading of the clock, since the driver may have been held up meanwhile.
+  void note_sent(Instant now);
   void set_channel_busy(double share,
                         Instant now);  // of the time, as the radio senses it; once a second or more
   // Video from output() that never left the car earns no budget. A stream ends once its radio has been `dead`

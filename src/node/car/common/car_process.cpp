@@ -217,6 +217,7 @@ void CarProcess::send_output() {
     for (const Address& to : links_.direct_to)
       for (const Bytes& datagram : output.direct) links_.direct.send(to, datagram, kNever);
     links_.direct.flush();
+    core_.note_sent(clock_.now());
     output.direct.clear();
   }
 }
