@@ -1,6 +1,6 @@
 add_executable(real_street main.cpp displays.cpp links.cpp score.cpp)
 target_include_directories(real_street PRIVATE ${PROJECT_SOURCE_DIR}/bench)
-target_link_libraries(real_street PRIVATE sidelink::sidelink sidelink_run nlohmann_json::nlohmann_json)
+target_link_libraries(real_street PRIVATE sidelink::sidelink sidelink_run sidelink_record nlohmann_json::nlohmann_json)
 
 add_library(film_camera MODULE film_camera.cpp)
 target_include_directories(film_camera PRIVATE ${PROJECT_SOURCE_DIR}/bench)

@@ -41,8 +41,9 @@ SITES = 3
 PICTURES_MAX = 240
 PEERS = {"gstreamer": "GStreamer", "srt": "SRT"}
 PEER_CORES = 2
-STAGES = ("first_packet", "last_packet", "whole", "shown", "asked", "repaired", "after_repair", "pipe",
-          "oldest")
+MOMENTS = ("first_packet", "last_packet", "pipe", "oldest")
+STAGES = {"whole": ("encoding", "radio", "decoding"),
+          "repaired": ("encoding", "noticing", "request", "granting", "uplink", "relay", "downlink", "decoding")}
 
 
 @dataclass(frozen=True)
@@ -115,13 +116,19 @@ class Totals:
                 f"damaged {100 * self.mean('damaged'):.2f}%, cellular {cellular:.2f}%, "
                 f"{self.mean('frame_bytes') / 1e3:.1f} kB in {self.mean('packets'):.1f} packets, "
                 f"{self.mean('psnr_db'):.2f} dB; ms: "
-                + ", ".join(f"{stage} {self.mean(stage + '_ms'):.2f}" for stage in STAGES))
+                + ", ".join(f"{stage} {self.mean(stage + '_ms'):.2f}" for stage in MOMENTS))
+
+    def stages(self, way: str) -> str:
+        """The first one counts from the capture."""
+        return ", ".join(f"{stage} {self.mean(f'{way} {stage}'):.2f} ({self.mean(f'sim {way} {stage}'):.2f})"
+                         for stage in STAGES[way])
 
 
 def write_scenario(options: argparse.Namespace, path: Path) -> None:
     """The file's own groups, with as many convoys as were asked for."""
     counts = iter(options.convoys)
     text = re.sub(r"(?m)^count = \d+", lambda _: f"count = {next(counts)}", options.scenario.read_text())
+    text = re.sub(r'"([^"]*\.csv)"', lambda trace: f'"{(options.scenario.parent / trace[1]).resolve()}"', text)
     if options.library and not re.search(r"(?m)^readout_ms", text):
         text = text.replace("[video]", "[video]\nreadout_ms = 0")
     path.write_text(re.sub(r"(?m)^duration_s = .*", f"duration_s = {options.duration}", text))
@@ -332,10 +339,15 @@ def measure(options: argparse.Namespace, folder: Path) -> None:
                 if group["count"] > 0:
                     total.add({f"sim_{key}": [figures["frames"][key], 1] for key in ("due", "shown")})
                     total.add({f"sim missed {key}": [n, 1] for key, n in figures["frames"]["causes"].items()})
+                    for way, spans in figures["frames"]["stages_ms"].items():
+                        spans["encoding"] += spans.pop("camera")
+                        total.add({f"sim {way} {stage}": [ms, 1] for stage, ms in spans.items()})
     for name, total in totals.items():
         print(f"{name}: {total.line()}\n  missed, in points: {total.causes()}")
         print(f"  as the street saw it: {total.points(total.named('missed '))}")
         print(f"  in sim: {total.points(total.named('sim missed '))}")
+        for way in STAGES:
+            print(f"  ms of {way} frames (in sim): {total.stages(way)}")
         if options.peers:
             lagging = max(total.mean(f"{peer}_lagging") for peer in PEERS)
             print(f"  up to {100 * lagging:.2f}% of a peer's datagrams were carried over 1 ms late")

@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 
+#include "lab/record/meter.h"
 #include "node/io/clock.h"
 #include "wire/cellular.h"
 #include "wire/direct.h"
@@ -28,13 +29,24 @@ Passage& passage_of(Convoy& convoy, FrameNumber number, RunTime sent) {
       .passages[convoy.frames_by_number.try_emplace(number, convoy.newest_frame(sent)).first->second];
 }
 
-void note_requests(Convoy& convoy, uint32_t receiver, ByteView sealed, RunTime sent) {
-  for (const wire::Request& request : wire::parse_feedback(sealed).value_or(wire::Feedback{}).requests) {
-    const auto frame = convoy.frames_by_number.find(request.frame);
+void note_step(Convoy& convoy, uint32_t receiver, std::span<const lab::record::PacketRange> ranges,
+               RunTime Passage::Repair::*step, RunTime at) {
+  for (const lab::record::PacketRange& range : ranges) {
+    const auto frame = convoy.frames_by_number.find(range.frame);
     if (frame == convoy.frames_by_number.end()) continue;
-    RunTime& asked = convoy.passages[frame->second].receivers[receiver].asked;
-    asked = std::min(asked, sent);
+    Passage& passage = convoy.passages[frame->second];
+    const size_t last = range.last == lab::record::PacketRange::kToTheEnd ? passage.packets : range.last;
+    for (uint16_t index = range.first; index <= last; ++index) {
+      RunTime& first = passage.receivers.at(receiver).repairs[index].*step;
+      first = std::min(first, at);
+    }
   }
+}
+
+lab::record::MeteredDatagram metered(ByteView datagram, lab::record::Direction direction) {
+  lab::record::MeteredDatagram record{.direction = direction};
+  lab::record::read_cellular(datagram, record);
+  return record;
 }
 
 void note_arrival(Convoy& convoy, uint32_t receiver, ByteView packet, RunTime arrival) {
@@ -129,7 +141,9 @@ void Links::broadcast(const Car& car, const node::Arrival& datagram) {
     ++passage->packets;
     passage->bytes += parsed.body.size() - wire::kPacketHeaderBytes - wire::kTagBytes;
   }
-  if (parsed.kind == wire::Kind::kFeedback) note_requests(convoy, car.position - 1, parsed.body, sent);
+  std::vector<lab::record::PacketRange> asked;
+  if (parsed.kind == wire::Kind::kFeedback) asked = lab::record::read_direct(datagram.bytes).packets;
+  note_step(convoy, car.position - 1, asked, &Passage::Repair::asked, sent);
 
   const lab::DirectChannel::Airing airing = convoy.radio.transmit(car.position, sent, datagram.bytes.size());
   for (uint32_t to = 0; to < convoy.plan.cars.size(); ++to) {
@@ -137,6 +151,7 @@ void Links::broadcast(const Car& car, const node::Arrival& datagram) {
     const RunTime arrival = convoy.radio.receive(car.position, to, airing, 0).arrival;
     if (arrival == lab::kEndOfTime) continue;
     hold(convoy.zero + arrival, *air_, with_port(car_address(convoy, to), kRadioPort), datagram.bytes);
+    if (to == 0) note_step(convoy, car.position - 1, asked, &Passage::Repair::heard, arrival);
     if (to > 0 && (passage != nullptr || parsed.kind == wire::Kind::kResend))
       note_arrival(convoy, to - 1, parsed.body, arrival);
     if (passage == nullptr) continue;
@@ -158,9 +173,17 @@ void Links::carry_up(const Car& car, SiteId relay, const node::Arrival& datagram
   // The cell's queue is that of this instant, so that convoys with different zeros can share it.
   const RunTime now = datagram.at.time_since_epoch();
   const auto passed = cells_[raw(cell)].uplink.admit(now, billed, scenario_.city.cell_uplink_mbps);
-  if (passed)
-    hold(Instant{*passed + leg.delay(lab::Way::kUp, sent, turn_) + *further}, *car.gateway,
-         loopback_address(kRelayPortFirst + raw(relay)), datagram.bytes);
+  if (!passed) return;
+  const Instant arrival{*passed + leg.delay(lab::Way::kUp, sent, turn_) + *further};
+  hold(arrival, *car.gateway, loopback_address(kRelayPortFirst + raw(relay)), datagram.bytes);
+  const lab::record::MeteredDatagram read = metered(datagram.bytes, lab::record::Direction::kUp);
+  if (read.kind != lab::record::CellularKind::kUpload && read.kind != lab::record::CellularKind::kRelease)
+    return;
+  for (const CarId receiver : read.receivers) {
+    const uint32_t behind = raw(receiver) - raw(convoy.plan.cars[0].id) - 1;
+    note_step(convoy, behind, read.packets, &Passage::Repair::granted, sent);
+    note_step(convoy, behind, read.packets, &Passage::Repair::at_relay, arrival - convoy.zero);
+  }
 }
 
 void Links::carry_down(const Car& car, const node::Arrival& datagram) {
@@ -179,8 +202,10 @@ void Links::carry_down(const Car& car, const node::Arrival& datagram) {
   const RunTime arrival = entered + leg.delay(lab::Way::kDown, entered, turn_);
   hold(convoy.zero + arrival, *sites_.at(raw(relay)),
        with_port(car_address(convoy, car.position), kModemPort), datagram.bytes);
-  if (wire::kind_of(datagram.bytes) == wire::Kind::kRepair)
-    note_arrival(convoy, car.position - 1, wire::parse_cellular(datagram.bytes).value().body, arrival);
+  if (wire::kind_of(datagram.bytes) != wire::Kind::kRepair) return;
+  note_arrival(convoy, car.position - 1, wire::parse_cellular(datagram.bytes).value().body, arrival);
+  note_step(convoy, car.position - 1, metered(datagram.bytes, lab::record::Direction::kDown).packets,
+            &Passage::Repair::relayed, datagram.at - convoy.zero);
 }
 
 // In `sim` a sender makes its first offer as its camera starts. Ours has been running for a while, and would

@@ -23,10 +23,18 @@ using lab::RunTime;
 
 // What the links saw of one frame.
 struct Passage {
+  // When each step of one packet's repair was first seen.
+  struct Repair {
+    RunTime asked = lab::kEndOfTime;
+    RunTime heard = lab::kEndOfTime;
+    RunTime granted = lab::kEndOfTime;
+    RunTime at_relay = lab::kEndOfTime;
+    RunTime relayed = lab::kEndOfTime;
+  };
   struct AtReceiver {
     size_t packets = 0;  // that came on the direct link when they were first sent
     RunTime heard_last{};
-    RunTime asked = lab::kEndOfTime;
+    std::map<uint16_t, Repair> repairs;
     std::map<uint16_t, RunTime> arrivals;  // of each packet's first copy, by any way
   };
 

@@ -24,20 +24,30 @@ double psnr_db(const std::vector<uint8_t>& a, const std::vector<uint8_t>& b) {
   return 10 * std::log10(255.0 * 255 * static_cast<double>(a.size()) / squares);
 }
 
+// They end where those of `sim` do, which counts the camera's time apart and has no relay's hold.
 void add_stages(const Convoy& convoy, size_t receiver, int64_t frame, RunTime shown, Sums& sums) {
   const Passage& passage = convoy.passages.at(frame);
   const Passage::AtReceiver& heard = passage.receivers[receiver];
-  const RunTime capture = convoy.capture(frame);
-  RunTime repaired{};
-  for (const auto& [index, arrival] : heard.arrivals) repaired = std::max(repaired, arrival);
-  if (heard.packets == passage.packets && heard.heard_last == repaired) {
-    sums.add("whole_ms", to_ms(heard.heard_last - capture));
-    sums.add("shown_ms", to_ms(shown - capture));
-    return;
-  }
-  sums.add("after_repair_ms", to_ms(shown - repaired));
-  if (heard.asked < shown) sums.add("asked_ms", to_ms(heard.asked - capture));
-  sums.add("repaired_ms", to_ms(repaired - capture));
+  if (heard.arrivals.empty()) return;
+  const auto [last, whole] =
+      *std::ranges::max_element(heard.arrivals, {}, [](const auto& arrival) { return arrival.second; });
+  const auto add = [&](const std::string& way, std::initializer_list<std::pair<const char*, RunTime>> ends) {
+    if (!std::ranges::is_sorted(ends, {}, [](const auto& end) { return end.second; })) return;
+    for (RunTime reached = convoy.capture(frame); const auto& [stage, end] : ends)
+      sums.add(fmt::format("{} {}", way, stage), to_ms(end - std::exchange(reached, end)));
+  };
+  if (heard.packets == passage.packets && heard.heard_last == whole)
+    return add("whole", {{"encoding", passage.sent_first}, {"radio", whole}, {"decoding", shown}});
+  const auto repair = heard.repairs.find(last);
+  if (repair == heard.repairs.end()) return;
+  add("repaired", {{"encoding", passage.sent_first},
+                   {"noticing", repair->second.asked},
+                   {"request", repair->second.heard},
+                   {"granting", repair->second.granted},
+                   {"uplink", repair->second.at_relay},
+                   {"relay", repair->second.relayed},
+                   {"downlink", whole},
+                   {"decoding", shown}});
 }
 
 // As far as the street can see it.
@@ -52,7 +62,14 @@ std::string why_missed(const Convoy& convoy, size_t receiver, int64_t frame) {
   };
   if (std::cmp_equal(std::ranges::count_if(heard.arrivals, in_time), passage->second.packets))
     return "whole just too late";
-  return heard.asked - convoy.capture(frame) > kFrameDeadline ? "not asked for" : "asked for";
+  const auto any = [&](RunTime Passage::Repair::*step) {
+    return std::ranges::any_of(heard.repairs, [&](const auto& each) {
+      return each.second.*step <= convoy.capture(frame) + kFrameDeadline;
+    });
+  };
+  return any(&Passage::Repair::granted) ? "granted"
+         : any(&Passage::Repair::asked) ? "refused"
+                                        : "not asked for";
 }
 
 }  // namespace
