@@ -43,7 +43,8 @@ Receiver::Receiver(Context& context, RelayLink& link, CarId sender, StreamId str
       acknowledges_(is_acknowledged(welcome.codec)),
       channel_(keys),
       key_(welcome.stream_key),
-      clock_(welcome.timing.clock, context.policy().radio_delay_min),
+      clock_(welcome.timing.clock, context.policy().radio_delay_min,
+             context.policy().channel.slots.value_or(Slots{.slot = 0us}).slot),
       path_(context, link, stream, sender, credit_),
       inquiry_(context, link, stream),
       assembler_(context, sender, stream, welcome, first_frame(context, stream, welcome.timing.newest),
@@ -135,8 +136,19 @@ void Receiver::on_packet(wire::Kind kind, ByteView packet, Instant arrived) {
     detector_.on_original(*header, arrived);
     if (context_.policy().direct_resend) context_.air.note_contention(detector_.could_collide(arrived));
     inquiry_.on_video(packet.size(), arrived);
+    if (header->is_last()) consider_train(header->capture, arrived);
   }
   wakeup_ = kLongAgo;
+}
+
+// Without slots each message of a train takes air of its own.
+void Receiver::consider_train(wire::Stamp capture, Instant arrived) {
+  const Duration spare = clock_.to_ours(capture + kFrameDeadline) - wire::stamp(arrived) - decode_time_;
+  if (!train_.is_wanted(spare, arrived)) return;
+  if (context_.policy().channel.slots
+          ? context_.channel.admits(Sort::kFeedback, news_ration_, arrived)
+          : !context_.channel.is_crowded(arrived) && !context_.air.is_busy(arrived))
+    train_.begin(arrived);
 }
 
 void Receiver::on_cellular(const RelayLink::Delivery& delivery, Instant now) {
@@ -220,6 +232,7 @@ void Receiver::on_notice(ByteView sealed, std::optional<SiteId> via, Instant arr
   const Instant had_by = std::max(arrived, now);
   if (direct && notice->sent) {
     clock_.on_stamp(*notice->sent, had_by);
+    clock_.note_round_trip(*notice->sent, arrived);
     router_.note_round_trip(wire::stamp(arrived) - clock_.to_ours(*notice->sent) +
                             clock_.gain(*notice->sent));
   }
@@ -294,8 +307,14 @@ void Receiver::tick(Instant now) {
   companions_.tick(now);
 
   keep_sender_told(now);
-  wakeup_ = std::min({deliver_at, detector_.next_wakeup(), router_.next_wakeup(), companions_.next_wakeup(),
-                      feedback_wait_.is_begun() ? feedback_wait_.at : feedback_at_});
+  if (train_.take(now)) {
+    wire::Feedback feedback = compose(now);
+    feedback.notice_wanted = train_.next() == kNever;
+    send_direct(std::move(feedback), now);
+  }
+  wakeup_ =
+      std::min({deliver_at, train_.next(), detector_.next_wakeup(), router_.next_wakeup(),
+                companions_.next_wakeup(), feedback_wait_.is_begun() ? feedback_wait_.at : feedback_at_});
 }
 
 // In a burst a complaint would be lost too.
@@ -445,11 +464,11 @@ void Receiver::send_direct(wire::Feedback feedback, Instant now) {
     const bool crowded = context_.channel.is_crowded(now);
     const Duration gap = crowded || context_.air.is_busy(now) ? kFeedbackGapCrowded : kFeedbackGap;
     const bool young = now - joined_at_ < kYouth;
-    feedback.notice_wanted = since_notice > gap || young || feedback.searching;
-    if (feedback.notice_wanted) feedback.clock_gain = clock_.gain(frame_clock_.newest_capture());
+    feedback.notice_wanted = feedback.notice_wanted || since_notice > gap || young || feedback.searching;
     const bool unanswered = since_notice > gap * 5 / 2;
     feedback_at_ = now + (young || unanswered ? gap / (young ? kYoungFeedbacks : 3) : gap);
   }
+  if (feedback.notice_wanted) feedback.clock_gain = clock_.gain(frame_clock_.newest_capture());
   feedback.wish = wish_;
   complains_told_ = complains(now);
   complaint_owed_ = false;

@@ -38,6 +38,9 @@ class Medium {
   // For how long that car has sensed the channel busy or has sent.
   virtual Duration busy_time(uint32_t car) const = 0;
 
+  // Whether that car's radio can neither send nor hear then, as when it has lost its timing.
+  virtual bool is_out(uint32_t /*car*/, RunTime /*at*/) { return false; }
+
   virtual RunTime next_event() const = 0;
   virtual std::optional<Outcome> step() = 0;  // runs the next event
 };

@@ -26,6 +26,7 @@ class NrChannel final : public Medium {
   void reserve(uint32_t car, Category category, Duration period, size_t bytes) override;
   // Each slot counts by the share of its subchannels that were busy, so this gives the channel busy ratio.
   Duration busy_time(uint32_t car) const override { return stations_[car].busy_time; }
+  bool is_out(uint32_t car, RunTime at) override { return stations_[car].timing_lost.at(at) > 0; }
   RunTime next_event() const override;
   std::optional<Outcome> step() override;
 

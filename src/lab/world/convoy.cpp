@@ -186,6 +186,9 @@ template <typename Receive>
 void EmulatedConvoy::broadcast(uint32_t position, RunTime sent, ByteView datagram, RunTime on_air,
                                Receive receive) {
   const uint32_t payload = store(datagram);
+  const auto is_out = [&](uint32_t car) {
+    return shared_radio_ != nullptr && shared_radio_->is_out(plan_.index, car, on_air);
+  };
   absl::InlinedVector<record::DirectFate, 2 * kReceiversMax> fates;
   const uint32_t last = std::min<uint32_t>(position + group_.reach(), seats_.size() - 1);
   for (uint32_t to = position - std::min(position, group_.reach()); to <= last; ++to) {
@@ -195,7 +198,7 @@ void EmulatedConvoy::broadcast(uint32_t position, RunTime sent, ByteView datagra
     schedule(reception.arrival, delivery);
     schedule(reception.duplicate, delivery);
     fates.push_back({plan_.cars[to].id, recorded(reception.arrival),
-                     channel_.conditions().in_burst(position, to, on_air)});
+                     channel_.conditions().in_burst(position, to, on_air) || is_out(position) || is_out(to)});
   }
   if (payloads_[payload].deliveries == 0) payloads_free_.push_back(payload);
   recorder_.direct(recorded(sent), plan_.cars[position].id, unveiled(datagram), fates);

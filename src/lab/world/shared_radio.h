@@ -28,6 +28,9 @@ class SharedRadio {
   Duration busy_time(uint32_t convoy, uint32_t position) const {
     return channel_->busy_time((convoy - first_convoy_) * group_.cars + position);
   }
+  bool is_out(uint32_t convoy, uint32_t position, RunTime at) {
+    return channel_->is_out((convoy - first_convoy_) * group_.cars + position, at);
+  }
 
   // Gives the convoys what is off the air by then, which may bring their next wake-ups forward.
   void advance(RunTime now);
