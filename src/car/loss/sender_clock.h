@@ -4,8 +4,6 @@
 // The tightest bound is kept, however slow later messages are. Only a message that seems to arrive before
 // one of its own stamps ends it, since that proves that a clock has stopped or jumped. Notices say when they
 // were sent, so they show any pause that is longer than a round trip.
-//
-// On a radio with slots a message takes a whole one on the air, so the bound is early by at least that.
 #pragma once
 
 #include "car/loss/shared_clock.h"
@@ -14,15 +12,14 @@ namespace sidelink::car {
 
 class SenderClock {
  public:
-  explicit SenderClock(wire::ClockSample welcomed, Duration radio_delay_min = {}, Duration slot = {})
-      : radio_delay_min_(radio_delay_min), slot_(slot) {
+  explicit SenderClock(wire::ClockSample welcomed, Duration radio_delay_min = {})
+      : radio_delay_min_(radio_delay_min) {
     bound_.reset(welcomed);
   }
 
   void on_rejoin(wire::ClockSample welcomed);
   void on_notice(wire::ClockSample sample, Instant arrived);
-  void on_stamp(wire::Stamp theirs, Instant arrived);              // the sender's clock had read that by then
-  void note_round_trip(wire::Stamp notice_sent, Instant arrived);  // on the direct link
+  void on_stamp(wire::Stamp theirs, Instant arrived);  // the sender's clock had read that by then
 
   void on_shared_time(const std::optional<wire::SharedTime>& theirs,
                       const std::optional<wire::SharedTime>& ours, Instant arrived) {
@@ -32,7 +29,7 @@ class SenderClock {
 
   // Our clock reads at least this when the sender's reads `theirs`.
   wire::Stamp to_ours(wire::Stamp theirs) const { return bound_.to_peer(theirs) + gain(theirs); }
-  Duration gain(wire::Stamp theirs) const;
+  Duration gain(wire::Stamp theirs) const { return refuted_ ? 0us : shared_.gain(theirs, bound_); }
   SharedClockState shared_state() const { return shared_.state(); }
 
   bool wants_join() const { return refuted_; }  // only that makes the sender start its bound again
@@ -40,8 +37,6 @@ class SenderClock {
  private:
   wire::ClockBound bound_;
   Duration radio_delay_min_;
-  Duration slot_;
-  std::optional<Duration> round_trip_min_;
   SharedClock shared_{radio_delay_min_};
   bool refuted_ = false;  // every frame is then taken to be late
 };

@@ -43,8 +43,7 @@ Receiver::Receiver(Context& context, RelayLink& link, CarId sender, StreamId str
       acknowledges_(is_acknowledged(welcome.codec)),
       channel_(keys),
       key_(welcome.stream_key),
-      clock_(welcome.timing.clock, context.policy().radio_delay_min,
-             context.policy().channel.slots.value_or(Slots{.slot = 0us}).slot),
+      clock_(welcome.timing.clock, context.policy().radio_delay_min),
       path_(context, link, stream, sender, credit_),
       inquiry_(context, link, stream),
       assembler_(context, sender, stream, welcome, first_frame(context, stream, welcome.timing.newest),
@@ -141,13 +140,9 @@ void Receiver::on_packet(wire::Kind kind, ByteView packet, Instant arrived) {
   wakeup_ = kLongAgo;
 }
 
-// Without slots each message of a train takes air of its own.
 void Receiver::consider_train(wire::Stamp capture, Instant arrived) {
   const Duration spare = clock_.to_ours(capture + kFrameDeadline) - wire::stamp(arrived) - decode_time_;
-  if (!train_.is_wanted(spare, arrived)) return;
-  if (context_.policy().channel.slots
-          ? context_.channel.admits(Sort::kFeedback, news_ration_, arrived)
-          : !context_.channel.is_crowded(arrived) && !context_.air.is_busy(arrived))
+  if (train_.is_wanted(spare, arrived) && context_.channel.admits(Sort::kFeedback, news_ration_, arrived))
     train_.begin(arrived);
 }
 
@@ -232,7 +227,6 @@ void Receiver::on_notice(ByteView sealed, std::optional<SiteId> via, Instant arr
   const Instant had_by = std::max(arrived, now);
   if (direct && notice->sent) {
     clock_.on_stamp(*notice->sent, had_by);
-    clock_.note_round_trip(*notice->sent, arrived);
     router_.note_round_trip(wire::stamp(arrived) - clock_.to_ours(*notice->sent) +
                             clock_.gain(*notice->sent));
   }

@@ -12,22 +12,22 @@ namespace sidelink::car {
 
 class StampTrain {
  public:
-  // A radio that was not described may have slots too.
-  explicit StampTrain(const std::optional<Slots>& slots) : radio_(slots.value_or(Slots{})) {}
+  explicit StampTrain(const std::optional<Slots>& slots) : radio_(slots) {}
 
   // A frame's last packet has just come, with so much time to spare by our bound.
   bool is_wanted(Duration spare, Instant now) const {
-    return std::chrono::abs(spare) < radio_.window + radio_.short_window && now >= ends_at_ + kRest;
+    return radio_ && std::chrono::abs(spare) < radio_->window + radio_->short_window &&
+           now >= ends_at_ + kRest;
   }
   void begin(Instant now) {
     next_ = now;
-    ends_at_ = now + radio_.short_window;
+    ends_at_ = now + radio_->short_window;
   }
 
   // Whether a message is due. Once it is the last, none is next.
   bool take(Instant now) {
     if (now < next_) return false;
-    next_ = now + radio_.slot < ends_at_ ? now + radio_.slot : kNever;
+    next_ = now + radio_->slot < ends_at_ ? now + radio_->slot : kNever;
     return true;
   }
   Instant next() const { return next_; }
@@ -35,7 +35,7 @@ class StampTrain {
  private:
   static constexpr Duration kRest = 300ms;  // in which drift loosens the bound by 0.15 ms
 
-  Slots radio_;
+  std::optional<Slots> radio_;
   Instant next_ = kNever;
   Instant ends_at_ = kLongAgo;
 };
