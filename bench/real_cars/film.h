@@ -82,15 +82,21 @@ class Film {
         std::fill_n(picture + strip_ + y * width + block * kSide, kSide, bits >> block & 1 ? kBright : kDark);
   }
 
-  // None if the picture has no strip, as when it says that the view is lost.
+  // None if the picture has no strip, as when it says that the view is lost. A view that keeps coming back is
+  // dimmed, so the strip's two ends give its levels.
   std::optional<int> tick_told(const uint8_t* picture) const {
+    const auto level = [&](size_t block) {
+      return int{picture[strip_ + kSide / 2 * (width + 1) + block * kSide]};
+    };
+    const int bright = level(0);
+    const int dark = level(kBlocks - 1);
+    if (3 * (bright - dark) < kBright - kDark) return {};
     int bits = 0;
     for (size_t block = 0; block < kBlocks; ++block) {
-      const uint8_t middle = picture[strip_ + kSide / 2 * (width + 1) + block * kSide];
-      bits |= (middle > (kBright + kDark) / 2 ? 1 : 0) << block;
-      if (std::min(std::abs(middle - kBright), std::abs(middle - kDark)) > kErrorMax) return {};
+      bits |= (2 * level(block) > bright + dark ? 1 : 0) << block;
+      if (3 * std::min(std::abs(level(block) - bright), std::abs(level(block) - dark)) > bright - dark)
+        return {};
     }
-    if (bits % 2 == 0 || bits >= 2 * kTicksTold) return {};
     int told = 0;
     while ((bits >>= 1) != 0) told ^= bits;
     return told;
@@ -104,7 +110,6 @@ class Film {
   static constexpr size_t kBlocks = 8;
   static constexpr uint8_t kBright = 200;
   static constexpr uint8_t kDark = 70;
-  static constexpr int kErrorMax = 45;
   static constexpr size_t kNoisePlaces = 1 << 16;
 
   size_t strip_ = 0;  // its first pixel

@@ -114,5 +114,15 @@ TEST(NrV2x, PromisesHoldWhileRadiosLoseTheirTiming) {
   EXPECT_GT(missed_on_clean_air(1, "timing_lost_share = 0.05, timing_lost_s = [0.2, 1]"), 0.02);
 }
 
+// A thin frame is then lost whole, and so is every request for it.
+TEST(NrV2x, ARadioWithoutItsTimingGivesNoEasyChances) {
+  expect_no_breach(R"(
+    duration_s = 20
+    video.bitrate_mbps = 0.5
+    direct = {fade_loss = 0, burst_loss = 0, nr_v2x = {timing_lost_share = 0.1, timing_lost_s = [0.3, 0.5]}}
+    convoys = [{count = 1, channel = 1}])",
+                   "failover.rescues_stopped", 2);
+}
+
 }  // namespace
 }  // namespace sidelink::lab::sim

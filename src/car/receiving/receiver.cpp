@@ -136,15 +136,8 @@ void Receiver::on_packet(wire::Kind kind, ByteView packet, Instant arrived) {
     detector_.on_original(*header, arrived);
     if (context_.policy().direct_resend) context_.air.note_contention(detector_.could_collide(arrived));
     inquiry_.on_video(packet.size(), arrived);
-    if (header->is_last()) consider_train(header->capture, arrived);
   }
   wakeup_ = kLongAgo;
-}
-
-void Receiver::consider_train(wire::Stamp capture, Instant arrived) {
-  const Duration spare = clock_.to_ours(capture + kFrameDeadline) - wire::stamp(arrived) - decode_time_;
-  if (train_.is_wanted(spare, arrived) && context_.channel.admits(Sort::kFeedback, news_ration_, arrived))
-    train_.begin(arrived);
 }
 
 void Receiver::on_cellular(const RelayLink::Delivery& delivery, Instant now) {
@@ -302,14 +295,8 @@ void Receiver::tick(Instant now) {
   companions_.tick(now);
 
   keep_sender_told(now);
-  if (train_.take(now)) {
-    wire::Feedback feedback = compose(now);
-    feedback.notice_wanted = train_.next() == kNever;
-    send_direct(std::move(feedback), now);
-  }
-  wakeup_ =
-      std::min({deliver_at, train_.next(), detector_.next_wakeup(), router_.next_wakeup(),
-                companions_.next_wakeup(), feedback_wait_.is_begun() ? feedback_wait_.at : feedback_at_});
+  wakeup_ = std::min({deliver_at, detector_.next_wakeup(), router_.next_wakeup(), companions_.next_wakeup(),
+                      feedback_wait_.is_begun() ? feedback_wait_.at : feedback_at_});
 }
 
 // In a burst a complaint would be lost too.
@@ -459,11 +446,11 @@ void Receiver::send_direct(wire::Feedback feedback, Instant now) {
     const bool crowded = context_.channel.is_crowded(now);
     const Duration gap = crowded || context_.air.is_busy(now) ? kFeedbackGapCrowded : kFeedbackGap;
     const bool young = now - joined_at_ < kYouth;
-    feedback.notice_wanted = feedback.notice_wanted || since_notice > gap || young || feedback.searching;
+    feedback.notice_wanted = since_notice > gap || young || feedback.searching;
+    if (feedback.notice_wanted) feedback.clock_gain = clock_.gain(frame_clock_.newest_capture());
     const bool unanswered = since_notice > gap * 5 / 2;
     feedback_at_ = now + (young || unanswered ? gap / (young ? kYoungFeedbacks : 3) : gap);
   }
-  if (feedback.notice_wanted) feedback.clock_gain = clock_.gain(frame_clock_.newest_capture());
   feedback.wish = wish_;
   complains_told_ = complains(now);
   complaint_owed_ = false;

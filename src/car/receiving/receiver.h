@@ -11,7 +11,6 @@
 #include "car/receiving/companions.h"
 #include "car/receiving/needed_repairs.h"
 #include "car/receiving/request_router.h"
-#include "car/receiving/stamp_train.h"
 #include "car/usage/miss_judge.h"
 #include "wire/joining.h"
 
@@ -72,7 +71,6 @@ class Receiver {
   wire::Feedback compose(Instant now) const;
   bool complains(Instant now) const;  // of frames that fail, in place of acknowledging the others
   void keep_sender_told(Instant now);
-  void consider_train(wire::Stamp capture, Instant arrived);
   void send_direct(wire::Feedback feedback, Instant now);
   Bytes seal(wire::Feedback feedback, Bytes datagram = {});
 
@@ -95,7 +93,6 @@ class Receiver {
   Companions companions_;
   CellularArrivals cellular_arrivals_;
   NeededRepairs needed_repairs_;
-  StampTrain train_{context_.policy().channel.slots};
 
   Instant over_at_ = kNever;
   wire::Wish wish_ = wire::Wish::kOrdinary;
@@ -117,7 +114,7 @@ class Receiver {
   Instant last_direct_notice_;
   Instant feedback_at_;
   GapWait feedback_wait_;
-  Ration news_ration_;  // of bursts, and trains
+  Ration news_ration_;  // of bursts
   FrameNumber acknowledged_ = 0;
   bool complains_told_ = false;
   bool complaint_owed_ = false;
