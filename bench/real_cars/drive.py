@@ -43,7 +43,8 @@ PEERS = {"gstreamer": "GStreamer", "srt": "SRT"}
 PEER_CORES = 2
 MOMENTS = ("first_packet", "last_packet", "pipe", "oldest")
 STAGES = {"whole": ("encoding", "radio", "decoding"),
-          "repaired": ("encoding", "noticing", "request", "granting", "uplink", "relay", "downlink", "decoding")}
+          "repaired": ("encoding", "noticing", "request", "granting", "uplink", "relay", "downlink",
+                       "decoding")}
 
 
 @dataclass(frozen=True)
@@ -128,7 +129,7 @@ def write_scenario(options: argparse.Namespace, path: Path) -> None:
     """The file's own groups, with as many convoys as were asked for."""
     counts = iter(options.convoys)
     text = re.sub(r"(?m)^count = \d+", lambda _: f"count = {next(counts)}", options.scenario.read_text())
-    text = re.sub(r'"([^"]*\.csv)"', lambda trace: f'"{(options.scenario.parent / trace[1]).resolve()}"', text)
+    text = re.sub(r'"([^"]*\.csv)"', lambda csv: f'"{(options.scenario.parent / csv[1]).resolve()}"', text)
     if options.library and not re.search(r"(?m)^readout_ms", text):
         text = text.replace("[video]", "[video]\nreadout_ms = 0")
     path.write_text(re.sub(r"(?m)^duration_s = .*", f"duration_s = {options.duration}", text))

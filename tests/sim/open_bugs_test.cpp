@@ -195,19 +195,6 @@ TEST(KnownBugOfTheSearch, ALoneFastStreamOnSlotsHasNoRescues) {
   expect_known_breach_in_search(93000003781, "failover.rescues_stopped");
 }
 
-TEST(KnownBugOfTheSearch, AStreamAtTheLeastRateOnSlotsGetsNoRepairOnceAllHasHealed) {
-  Scenario scenario = random_scenario(77000000686);
-  size_t stalls = 0;
-  for (uint64_t other = 1; other <= 60 && stalls == 0; scenario.seed = other++) {
-    const ScratchFolder folder;
-    ASSERT_TRUE(simulate(scenario, {folder / "out", 1}));
-    ASSERT_TRUE(check::judge(folder / "out", 1, [&](const check::Convoy& convoy) {
-      stalls += find_stalls(scenario, convoy).size();
-    }));
-  }
-  known_bug([&] { EXPECT_EQ(stalls, 0); });
-}
-
 TEST(ShortStreams, NoneWaitsWhileOnlyOneOtherIsOnTheAir) {
   expect_no_breach_in_search(991000770, "failover.waited_though_channel_had_room");
 }

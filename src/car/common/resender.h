@@ -78,7 +78,7 @@ class Resender {
   struct Copy {
     Bytes datagram;  // until it leaves
     Instant send_by;
-    Instant left = kNever;  // the radio
+    Instant left = kNever;   // the radio
     bool confirmed = false;  // by the driver's word on when it was sent
   };
 
