@@ -26,6 +26,20 @@ bool comes_true(const std::function<bool()>& condition) {
   return true;
 }
 
+void run_until_power_cut(const fs::path& folder, Duration wait) {
+  const pid_t child = fork();
+  if (child == 0) {
+    lab::FaultyDisk faulty;
+    faulty.set_sync_extra(1ms);
+    const OpenStore store(folder, faulty.vfs());
+    pause();
+  }
+  std::this_thread::sleep_for(wait);
+  kill(child, SIGKILL);
+  waitpid(child, nullptr, 0);
+  ASSERT_TRUE(lab::cut_power(folder));
+}
+
 size_t files_of(const RowSource& store) {
   size_t count = 0;
   for (size_t shard = 0; shard < kShards; ++shard) count += store.day_files(shard, {}, kNoDay).value().size();
@@ -237,6 +251,32 @@ TEST(FiledStore, AStatementIsPackedOnlyOnceItIsDecidedAndAllThere) {
     EXPECT_EQ(store->day_file(kDrawnShard, drawn.proposal.id())->read().value(), drawn.file);
 }
 
+// Each round kills the relay a little later, until one has given the room back.
+TEST(FiledStore, TheRoomOfPackedRowsIsGivenBackAtTheNextStartThroughPowerCuts) {
+  const ScratchFolder folder;
+  const DrawnDay drawn(day(0), 1, 10'000);
+  std::vector<Row> before;
+  {
+    OpenStore store(folder.path());
+    ASSERT_TRUE(store->save(drawn.rows) && store->save(some_rows(1000)) && store->save({drawn.ballot()}));
+    before = rows_in(*store);
+    ASSERT_TRUE(store->save_day(drawn.file));
+  }
+  ASSERT_GT(fs::file_size(folder / "ledger.db"), drawn.file.size());
+  for (Duration wait = 20ms; fs::file_size(folder / "ledger.db") > drawn.file.size() / 10; wait += wait / 6) {
+    ASSERT_LT(wait, 10s);
+    ASSERT_NO_FATAL_FAILURE(run_until_power_cut(folder.path(), wait));
+    std::vector<Row> after;
+    LedgerFile(folder / "ledger.db", Database::Access::kRead).scan(kEverything, [&](const Row& row) {
+      after.push_back(row);
+    });
+    ASSERT_TRUE(after == before);
+  }
+  OpenStore store(folder.path());
+  EXPECT_TRUE(store->save(some_rows(2000)));
+  EXPECT_FALSE(store->damaged());
+}
+
 class Conversion : public testing::TestWithParam<const char*> {
  protected:
   static std::vector<Row> closed_rows(const RowSource& store) {
@@ -268,17 +308,7 @@ TEST_P(Conversion, OfAReleasedFolderKeepsEveryRowThroughPowerCuts) {
   };
   for (Duration wait = 2ms; files_named() < statements; wait += wait / 3) {
     ASSERT_LT(wait, 60s);
-    const pid_t child = fork();
-    if (child == 0) {
-      lab::FaultyDisk faulty;
-      faulty.set_sync_extra(1ms);
-      const OpenStore store(folder / "relay", faulty.vfs());
-      pause();
-    }
-    std::this_thread::sleep_for(wait);
-    kill(child, SIGKILL);
-    waitpid(child, nullptr, 0);
-    ASSERT_TRUE(lab::cut_power(folder / "relay"));
+    ASSERT_NO_FATAL_FAILURE(run_until_power_cut(folder / "relay", wait));
     ASSERT_EQ(bill(folder / "relay"), released);
   }
   std::erase_if(rows, [](const Row& row) { return !is_packed(row.key.section()); });

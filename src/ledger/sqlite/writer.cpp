@@ -257,8 +257,29 @@ void Writer::maintain() {
   on_own_log([&] { tidy(); });
 }
 
+// A file is mostly free once its closed days have gone into files. Open days alone never leave it so. It is
+// written anew only at a start, so that the homes of a shard do not all stand still at once.
+void Writer::give_room_back() {
+  constexpr int64_t kFreeBytesMin = 4 << 20;
+  constexpr int64_t kUsedBytesMax = int64_t{4} << 30;  // which are written twice while nothing else is
+  Database& database = file_.database();
+  const auto bytes_of = [&](const char* pages) {
+    return database.value_of(pages) * database.value_of("PRAGMA page_size");
+  };
+  const int64_t free = bytes_of("PRAGMA freelist_count");
+  const int64_t used = bytes_of("PRAGMA page_count") - free;
+  if (!std::exchange(tidied_, true) && used <= kUsedBytesMax && free >= std::max(kFreeBytesMin, 4 * used))
+    database.execute("VACUUM");
+  // It is cut short by a checkpoint that no reader holds up.
+  std::error_code error;
+  const uintmax_t size = std::filesystem::file_size(sqlite3_db_filename(database.handle(), "main"), error);
+  shrunk_ = error || std::cmp_less_equal(size, bytes_of("PRAGMA page_count"));
+  if (!shrunk_) database.execute("PRAGMA wal_checkpoint(PASSIVE)");
+}
+
 void Writer::tidy() {
   file_.files().delete_removed();
+  if (!shrunk_) give_room_back();
   if (wal_pages_ < wal_pages_checkpointed_) wal_pages_checkpointed_ = 0;  // the log has started over
   if (wal_pages_ >= wal_pages_checkpointed_ + kCheckpointPages) {
     wal_pages_checkpointed_ = wal_pages_;

@@ -51,6 +51,7 @@ class Writer {
   void write(std::span<const StoreJob> jobs);
   void on_own_log(const std::function<void()>& work);
   void tidy();
+  void give_room_back();
   void sweep();
   void merge_runs();
 
@@ -66,6 +67,8 @@ class Writer {
   uint64_t log_next_ = 1;
   uint64_t commits_;
   bool synced_ = false;     // since opening
+  bool tidied_ = false;     // likewise
+  bool shrunk_ = false;     // the file has no room to give back
   bool committed_ = false;  // by the work in hand
   int wal_pages_ = 0;
   Bytes last_frame_;  // the header of the log's last one, if nothing has failed since it was written
