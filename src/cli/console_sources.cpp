@@ -62,20 +62,19 @@ class Reader {
                              member.city->trust.root());
   }
 
-  Result<std::string> read_ledger(const Filter& filter, console::Reads reads, const console::LedgerUse& use) {
+  Result<std::string> read_ledger(const Filter& filter, const console::LedgerUse& use) {
     const node::MemberFiles member = current();
     const QueryClient client(*member.city, member.identity);
     const Layout layout = client.layout();
     SilentSites silent;
     const AskSite ask = silent.asking_last(client.ask());
     const Witnesses witnesses = witnesses_of(city_, member.identity.credential);
-    const Purpose purpose = reads == console::Reads::kBytes ? Purpose::kBill : Purpose::kFigures;
     std::string warning;
     const auto attempt = [&](const Filter& rest) -> Result<> {
       const auto read = [&](const Verdict& before) {
         return before.archived.and_then([&] { return use({layout, ask, rest, kShardThreads}); });
       };
-      const Result<Verdict> verdict = judge(witnesses, layout, ask, rest, purpose, read);
+      const Result<Verdict> verdict = judge(witnesses, layout, ask, rest, Purpose::kBill, read);
       if (!verdict) return fail(verdict.error());
       if (const std::optional<Day> day = verdict->recorded.half_closed) return fail(being_closed(*day));
       warning = verdict->warning();

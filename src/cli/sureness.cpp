@@ -33,7 +33,7 @@ Result<> Verdict::vouched() const {
 // Disks may go or return during the reading, so the stamps must be there both before and after it.
 Result<Verdict> judge(const Witnesses& witnesses, const Layout& layout, const AskSite& ask, Filter filter,
                       Purpose purpose, const Reading& read, size_t threads) {
-  filter.due_is_stated |= purpose == Purpose::kRows || purpose == Purpose::kGlance;
+  filter.due_is_stated |= purpose != Purpose::kBill;
   Witness witness(witnesses, layout, filter);
   Verdict verdict;
   const auto look = [&](bool stamps) {
@@ -54,8 +54,7 @@ Result<Verdict> judge(const Witnesses& witnesses, const Layout& layout, const As
     // A loss that was seen is remembered even if it has stopped the reading.
     if (!done && verdict.witnessed.empty()) return done;
     const Result<> looked = look(purpose != Purpose::kGlance);
-    if (purpose != Purpose::kFigures)
-      stamping.emplace(layout.asks_at_once, [&] { return witness.stamp(ask); });
+    stamping.emplace(layout.asks_at_once, [&] { return witness.stamp(ask); });
     return done ? looked : fail(Error{joined(done.error().message, verdict.witnessed)});
   };
   Result<Doubts> doubts = read_with_doubts(layout, filter, ask, threads, read_between_looks);

@@ -28,9 +28,8 @@ struct Verdict {
 
 enum class Purpose : uint8_t {
   kBill,
-  kFigures,  // are judged as a bill is. Nobody pays by them, so they need not wait for a stamp
-  kRows,     // what is wrong only with the sums, as an adjustment that waits for an archive, is passed over
-  kGlance,   // the same, and it leaves no stamp
+  kRows,    // what is wrong only with the sums, as an adjustment that waits for an archive, is passed over
+  kGlance,  // the same, and it leaves no stamp
 };
 
 // It is told what the witnesses have shown so far.

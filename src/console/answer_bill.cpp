@@ -55,19 +55,18 @@ using Page = std::function<Answer(const Bills::Job&, const HeldBill&, uint64_t f
 
 // Begins that bill, or finds the one that the cursor names, and gives a page of it once it has been read.
 Answer with_bill(const Asked& asked, const ledger::Filter& filter, const ledger::Grouping& by,
-                 const Page& page, bool by_sender = false, Reads reads = Reads::kBytes) {
+                 const Page& page, bool by_sender = false) {
   const std::optional<Cursor> cursor = read_cursor(asked.query);
   if (const Result<> read = asked.query.finish(); !read) return bad_request(read.error());
   const std::string question = fmt::format(
-      "{} {} {} {} {}{}{}{}{}{}{}", ledger::to_string(filter.day_first), ledger::to_string(filter.day_last),
+      "{} {} {} {} {}{}{}{}{}{}", ledger::to_string(filter.day_first), ledger::to_string(filter.day_last),
       filter.car ? int64_t{raw(*filter.car)} : -1, filter.site ? raw(*filter.site) : -1, by.car, by.stream,
-      by.site, by.day, by.month, by_sender, raw(reads));
+      by.site, by.day, by.month, by_sender);
   const std::optional<Bills::Job> job = cursor ? asked.bills.find(cursor->bill, asked.picture.now)
                                                : asked.bills.begin({.question = question,
                                                                     .filter = filter,
                                                                     .grouping = by,
                                                                     .by_sender = by_sender,
-                                                                    .reads = reads,
                                                                     .as_of = asked.picture.now});
   if (job && job->question != question) return refusal(400, "cursor: is that of another question");
   if (!job && cursor) return refusal(410, "that bill is no longer held; ask again without the cursor");
@@ -168,12 +167,11 @@ Answer answer_hours(const Asked& asked) {
   if (period.last - period.first >= kTimelineMax)
     asked.query.reject("from", fmt::format("at most {} days can be asked for at once", kTimelineMax.count()));
   const ledger::Filter filter{.day_first = period.first, .day_last = period.last, .car = CarId{asked.number}};
-  const auto page = [&](const Bills::Job&, const HeldBill& bill, uint64_t) -> Answer {
+  return with_bill(asked, filter, {}, [&](const Bills::Job&, const HeldBill& bill, uint64_t) -> Answer {
     const Result<std::vector<BillLine>> lines = bill.lines(0, bill.size());
     if (!lines) return refusal(500, lines.error().message);
     return json_of(timeline_of(*lines), asked.picture);
-  };
-  return with_bill(asked, filter, {}, page, false, Reads::kOnlyVideo);
+  });
 }
 
 }  // namespace sidelink::console

@@ -40,10 +40,10 @@ Result<ledger::BillSpool> under_senders(ledger::BillSpool& by_stream) {
 }  // namespace
 
 Result<HeldBill> HeldBill::read(const Sources& sources, ledger::Filter filter,
-                                const ledger::Grouping& grouping, bool by_sender, Reads reads) {
+                                const ledger::Grouping& grouping, bool by_sender) {
   filter.lines_max = kBillLinesMax;
   std::optional<ledger::BillSpool> spool;
-  const Result<std::string> warning = sources.read_ledger(filter, reads, [&](const OpenLedger& ledger) {
+  const Result<std::string> warning = sources.read_ledger(filter, [&](const OpenLedger& ledger) {
     spool.emplace(grouping);
     const auto keep = [&](const std::vector<BillLine>& lines) { return spool->add(lines); };
     return read_bill_in_slices(ledger.layout, ledger.filter, grouping, ledger.ask, keep, ledger.threads);
@@ -117,7 +117,7 @@ std::optional<Bills::Job> Bills::begin(Job job) {
   if (reading >= (job.filter.car ? kCarsReadingMax : kReadingMax)) return {};
   job.id = next_id_++;
   job.bill = std::async(std::launch::async, HeldBill::read, std::cref(sources_), job.filter, job.grouping,
-                        job.by_sender, job.reads);
+                        job.by_sender);
   held_.push_back({job, job.as_of});
   return job;
 }

@@ -16,7 +16,7 @@ class HeldBill {
  public:
   // With `by_sender`, it has one line for each car, with all cars' figures of the streams that this one sent.
   static Result<HeldBill> read(const Sources& sources, ledger::Filter filter,
-                               const ledger::Grouping& grouping, bool by_sender, Reads reads);
+                               const ledger::Grouping& grouping, bool by_sender);
 
   uint64_t size() const { return size_; }
   Result<std::vector<ledger::BillLine>> lines(uint64_t first, uint64_t count) const;
@@ -44,7 +44,6 @@ class Bills {
     ledger::Filter filter;
     ledger::Grouping grouping;
     bool by_sender = false;
-    Reads reads = Reads::kBytes;
     WallTime as_of{};
     std::shared_future<Result<HeldBill>> bill{};
 

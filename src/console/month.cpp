@@ -153,7 +153,7 @@ Result<Month> MonthSource::read(WallTime now, const std::shared_ptr<const Settin
   }
   std::optional<Closed> more_closed;
   const Result<std::string> warning =
-      sources_.read_ledger({.day_first = month.period.first, .day_last = month.period.last}, Reads::kBytes,
+      sources_.read_ledger({.day_first = month.period.first, .day_last = month.period.last},
                            [&](const OpenLedger& ledger) { return read_into(month, more_closed, ledger); });
   if (!warning) return fail(warning.error());
   month.warning = *warning;

@@ -21,13 +21,11 @@ struct OpenLedger {
 };
 using LedgerUse = std::function<Result<>(const OpenLedger&)>;  // it may be called again, to start afresh
 
-enum class Reads : uint8_t { kBytes, kOnlyVideo };
-
 struct Sources {
   std::function<std::vector<SiteReport>()> ask_relays;
   std::function<Result<fleet::Edition>(SiteId)> read_settings;
   // Gives the warning that a bill under that filter would have, which is empty if what was read is sure.
-  std::function<Result<std::string>(const ledger::Filter&, Reads, const LedgerUse&)> read_ledger;
+  std::function<Result<std::string>(const ledger::Filter&, const LedgerUse&)> read_ledger;
   std::function<WallTime()> wall;
 };
 

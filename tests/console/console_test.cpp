@@ -75,7 +75,7 @@ struct Answers : testing::Test {
     return rows;
   }
 
-  Result<std::string> read_ledger(const ledger::Filter& filter, Reads, const LedgerUse& use) {
+  Result<std::string> read_ledger(const ledger::Filter& filter, const LedgerUse& use) {
     first_day_read.reset();
     const ledger::AskSite noting = [&](SiteId site, const ledger::Question& question) {
       if (question.want == ledger::Question::Want::kLines && !first_day_read)
