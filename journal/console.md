@@ -55,3 +55,11 @@ A cursor by key would ask all 256 shards again for each page, and the pages woul
 ## The forecast
 
 On a fleet that had run for a minute, today's average gave 54 MB for the month, where its pace gave 89 GB. Until there is a whole day, the pace between the console's own readings counts too.
+
+## One car's hours, and 60 sites
+
+Nine cars' hours each took 1.05 to 1.13 s with 400,000 cars, where the limit is 1 s. So steady a figure looked like the wait for a stamp to be saved. Without the stamp (6979943e) they took 1.06 to 1.24 s, so that was removed.
+The benchmark puts the console 40 to 80 ms from the relays, and one car's bill asks about 13 questions in a row. That fits the figure, though we did not trace it. Fewer rounds in reading a bill would mend it. The page answers 202 after 0.7 s meanwhile.
+
+The map was seen with 60 sites in ten metros across a continent, from real relays. On a desktop a third of the dots have room for a name, and on a phone a sixth. The worst go first, and the table below has all.
+Two of those relays were left off, but 15 or 16 showed as down, and not the same each time. The machine had five times the work that its cores could do, and a status may take 3 s. We did not try it on a quiet one.
