@@ -91,5 +91,5 @@ The offer must now at least be signed by the key that it carries.
 [Delivery](delivery.md) has been built on this.
 
 - Give the lab's fleet a record, so that searches pay for concerns as real fleets do. The meter must then mark questions, for the thin rule.
-- With the last peers of 0.5.0, delete `revocation_version`, `revocations_after`, `contested_revocations`, `drop_repeated`, `repeat_contested` and `RecordLog`'s writing.
+- Serving records by number, and repeating contested ones, went with the one wire. `revocation_version` stays, as the sign that a car which has told no concerns has something to ask.
 - A new repair path need only call `RelayLink::fetch_revocations` on each session in use.

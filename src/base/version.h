@@ -10,8 +10,6 @@ namespace sidelink {
 enum class Version : uint32_t {};
 inline constexpr int kVersionBits = 24;
 
-inline constexpr Version kOldestServed{0x000500};
-
 Version this_version();
 std::string to_string(Version version);  // as 0.3.0
 

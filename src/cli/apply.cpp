@@ -97,8 +97,7 @@ void name_lacking(const std::map<SiteId, std::string>& lacking, const wire::City
 void give_only_revocations(const fleet::Courier& courier, const ledger::QueryClient& client,
                            fleet::Survey& survey) {
   const fleet::Depots depots = depots_that_count(courier.city, client, survey);
-  const auto lacking = fleet::give_revocations(
-      courier.revocations_beside(survey.compare_with(courier.city).records), courier.earlier_keys, depots);
+  const auto lacking = fleet::give_revocations(courier.city.trust, courier.earlier_keys, depots);
   name_lacking(lacking, courier.city);
   fmt::print("{} of {} relays have this folder's revocations.\n", depots.size() - lacking.size(),
              depots.size());

@@ -14,10 +14,9 @@ namespace {
 std::string how_city_differs(const node::RelayStatus& status, const wire::City& city,
                              const std::string& digest) {
   if (status.city_digest == digest) return {};
-  if (status.city_digest.empty()) return "it runs a release before 0.5.0, which is refused; upgrade it";
   const char* how = "it has a different city file of the same version";
   if (status.city_version < city.version) how = "it has an older city file";
-  if (status.city_version > city.version || status.city_records > city.trust.revocation_version())
+  if (status.city_version > city.version || status.city_records > city.trust.record_count())
     how = "it has a newer city file than yours; copy that back before you change anything";
   return status.reload_error.empty() ? how
                                      : fmt::format("{}, and refused a reload: {}", how, status.reload_error);

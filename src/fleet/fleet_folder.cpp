@@ -354,7 +354,6 @@ Result<> FleetFolder::save() {
   }
   const bool keys_changed = city_.trust.keys() != fleet_.trust().keys();
   std::erase_if(keys_in_file_, [&](const auto& each) { return each.public_key == fleet_.keys().public_key; });
-  fleet_.repeat_contested();
   city_.trust = fleet_.trust();
   ++city_.version;
   return (keys_changed ? save_fleet_keys(draft_of(kFleetKeyName), fleet_, keys_in_file_) : Result<>())

@@ -105,17 +105,6 @@ bool is_courier(const wire::Credential& credential) {
   return credential.role == wire::Role::kOperator && credential.serial == kCourierSerial;
 }
 
-wire::Trust Courier::revocations_beside(const std::vector<Bytes>& at_relays) const {
-  const wire::Trust both = with_records(city.trust, at_relays);
-  if (both.contested_revocations().empty() ||
-      !with_records(wire::Trust(both.root()), at_relays).is_newest(fleet_keys.public_key) ||
-      !both.is_newest(fleet_keys.public_key))
-    return city.trust;
-  wire::Fleet fleet(fleet_keys, both);
-  fleet.repeat_contested();
-  return fleet.trust();
-}
-
 wire::Trust with_records(wire::Trust trust, const std::vector<Bytes>& records) {
   for (const Bytes& record : records) trust.apply_revocations(record);
   return trust;

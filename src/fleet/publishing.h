@@ -16,10 +16,6 @@ struct Courier {
   wire::Identity identity;
   wire::SigningKeys fleet_keys;
   EarlierKeys earlier_keys;
-
-  // The folder's revocations, for relays that have those records. Cars of 0.5.0 take only one record of each
-  // number, so any that shares its number is repeated under a new one.
-  wire::Trust revocations_beside(const std::vector<Bytes>& at_relays) const;
 };
 Result<Courier> courier_of(const std::filesystem::path& folder);
 bool is_courier(const wire::Credential& credential);

@@ -53,7 +53,7 @@ struct Commons {
   // How far our clock was ahead of `agreed` when that was reported.
   std::atomic<std::chrono::seconds> clock_error{};
   std::atomic<CarId> car_with_wrong_clock{};
-  SharedMap<WriterId> outdated_runs;  // that have reported a release before kOldestServed
+
   SharedMap<KnownCar> known_cars;
   std::atomic<size_t> listed = 0;  // that table has room for so many, beside `cars_max`
   Guarded<std::optional<std::vector<CarId>>> newly_checked;  // if the driver keeps that table on a disk

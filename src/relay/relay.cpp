@@ -54,7 +54,6 @@ struct Relay::Parts {
 
   void set_city(const wire::City& city, const wire::Trust& trust);
   bool on_uplink(const Address& from, ByteView datagram, Moment moment);
-  bool is_outdated(const Session& session) const;
   void refuse_outdated(const Address& from);
   bool is_stale(Moment moment);
   bool on_message(Session& session, const Uplink& uplink);
@@ -87,20 +86,11 @@ bool Relay::Parts::on_uplink(const Address& from, ByteView datagram, Moment mome
   }
   if (session->flood_meter.overflows(moment.arrived) && context.door.bar(parsed->stream, from, moment.now))
     context.counters.add(Counter::kFloodsBarred);
-  if (is_outdated(*session)) {
-    refuse_outdated(from);
-    return true;
-  }
   if (parsed->kind == wire::Kind::kUpload)
     return is_stale(moment) || forwarder.on_upload(*session, parsed->body, moment);
   if (parsed->kind == wire::Kind::kRelease)
     return is_stale(moment) || forwarder.on_release(*session, parsed->body, moment);
   return on_message(*session, uplink);
-}
-
-bool Relay::Parts::is_outdated(const Session& session) const {
-  auto& runs = context.commons.outdated_runs;
-  return runs.size() > 0 && runs.find(session.car) == session.writer;
 }
 
 void Relay::Parts::refuse_outdated(const Address& from) {
@@ -134,9 +124,6 @@ bool Relay::Parts::on_message(Session& session, const Uplink& uplink) {
   if (heartbeat.concerns) sessions.note_concerns(session, *heartbeat.concerns, datagram.counter);
   if (message->origin && session.is_seat()) admission.carry_on(session, uplink, *message->origin);
   if (heartbeat.report) {
-    if (const auto& standing = heartbeat.report->standing; standing && standing->version < kOldestServed)
-      context.commons.outdated_runs.change(session.car,
-                                           [&](auto& runs) { runs[session.car] = session.writer; });
     const auto closing_echo =
         heartbeat.closing || heartbeat.receipt_wanted ? std::optional(session.echo) : std::nullopt;
     sessions.count_fragments(session, *heartbeat.report, moment.now);
@@ -150,7 +137,6 @@ bool Relay::Parts::on_message(Session& session, const Uplink& uplink) {
   if (heartbeat.closing) sessions.close(session);
   if (heartbeat.closing || is_stale(moment)) return true;
 
-  if (heartbeat.revocations_after) session.revocation_version = *heartbeat.revocations_after;
   if (message->probe) forwarder.on_probe(session, *message->probe, moment);
   for (const wire::Answer& answer : message->answers) forwarder.on_answer(session, answer, moment);
   if (!message->invitations.empty()) {
@@ -159,10 +145,10 @@ bool Relay::Parts::on_message(Session& session, const Uplink& uplink) {
   }
   if (!heartbeat.reply_wanted) return true;
 
-  std::optional<Bytes> record = heartbeat.revocations_after ? sessions.take_news(session) : std::nullopt;
+  std::optional<Bytes> record = heartbeat.news_wanted ? sessions.take_news(session) : std::nullopt;
   // A renewal may be signed by a fleet key that only a record announces, so the records go first.
   Bytes renewal;
-  if (heartbeat.revocations_after && (!record || renewal_goes_before(*record, session, context)))
+  if (heartbeat.news_wanted && (!record || renewal_goes_before(*record, session, context)))
     renewal = take_renewal(session, heartbeat.expiry_held, admission.known_cars(), context);
   if (!renewal.empty()) record.reset();
   wire::Reply reply = sessions.take_reply(session, moment.now);

@@ -299,9 +299,8 @@ void Sessions::note_concerns(Session& session, const wire::Concerns& concerns, u
 
 // Revocations and keys go before slips. A car that keeps refusing a slip is not made to pay for it for ever.
 std::optional<Bytes> Sessions::news_for(const Session& session) const {
-  const wire::Trust& trust = context_.config.city->trust;
-  if (!session.concerns) return trust.revocations_after(session.revocation_version);
-  if (std::optional<Bytes> record = trust.news_for(*session.concerns)) return record;
+  if (!session.concerns) return {};
+  if (std::optional<Bytes> record = context_.config.city->trust.news_for(*session.concerns)) return record;
   const auto& held = session.concerns->holdings;
   if (!held || !context_.config.slips || session.records_asked == kRecordsAskedMax) return {};
   if (std::optional<Bytes> slip = context_.config.slips->news_for(session.car, *held)) return slip;
@@ -313,12 +312,11 @@ std::optional<Bytes> Sessions::month_news_for(const Session& session) const {
   return context_.config.spending->news_for(session.car, *session.concerns->holdings);
 }
 
-// A car that has told no concerns may not know that the fleet has slips. If it asks without any, it is of
-// 0.5.0.
+// A car that has told no concerns may not know that the fleet has slips.
 bool Sessions::has_news(const Session& session) const {
   if (session.concerns) return session.record_waits;
   return context_.config.city->trust.revocation_version() > session.revocation_version ||
-         (context_.config.slips && session.records_asked == 0);
+         context_.config.slips;
 }
 
 std::optional<Bytes> Sessions::take_news(Session& session) const {

@@ -87,8 +87,8 @@ struct Session {
   WriterId writer{};
   uint32_t attach_number = 0;
   wire::Credential credential;
-  wire::PublicKey relay_key{};             // from which its channel's keys came
-  std::optional<wire::Concerns> concerns;  // a car of 0.5.0 tells none, and wants every record
+  wire::PublicKey relay_key{};  // from which its channel's keys came
+  std::optional<wire::Concerns> concerns;
   uint32_t concerns_counter = 0;
 
   bool is_seat() const { return car != sender; }

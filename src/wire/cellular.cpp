@@ -289,7 +289,7 @@ std::optional<UpMessage> parse_up_message(const CellularDatagram& datagram) {
     if (type == Option::kEarlier) heartbeat.earlier_wanted = true;
     if (!held.ok()) in.reject();
     if (type != Option::kRevocations) return;
-    heartbeat.revocations_after = held.get<uint32_t>();
+    heartbeat.news_wanted = true;
     heartbeat.expiry_held = get_wall_time(held);
   });
   if (!in.ok()) parsed.reset();
@@ -306,10 +306,9 @@ void put_message(ByteWriter& out, StreamId stream_on_day, const UpMessage& messa
   if (message.probe) put_probe(out, *message.probe, true);
   if (message.kind() == Kind::kAnswerUp)
     put_each(out, message.answers, [&](const Answer& each) { put_answer(out, each, true); });
-  if (heartbeat.revocations_after) {
+  if (heartbeat.news_wanted) {
     Bytes held;
     ByteWriter value(held);
-    value.put(*heartbeat.revocations_after);
     put_wall_time(value, heartbeat.expiry_held);
     put_option(out, Option::kRevocations, held);
   }

@@ -46,9 +46,9 @@ inline constexpr size_t kDownlinkWrapBytes = 26;
 struct Heartbeat {
   bool reply_wanted = false;  // and paid for. A sender's reply brings the probes that the relay holds
   bool closing = false;       // the car leaves the stream, and the reply waits until the report is saved
-  std::optional<uint32_t> revocations_after;  // asks for a record, and has paid for it
+  bool news_wanted = false;   // asks for a record, and has paid for it
   std::optional<UsageReport> report;
-  WallTime expiry_held{};       // with `revocations_after`: of the best credential that the car has
+  WallTime expiry_held{};       // with `news_wanted`: of the best credential that the car has
   bool receipt_wanted = false;  // a reply once the report is saved, as with `closing`; and paid for
   // What the car is billed for a downlink, until the relay is known to have it. Only the car can tell of a
   // translator or of fragments, and only the relay counts the downlinks that are lost.

@@ -126,14 +126,9 @@ class Trust {
   Concerns concerns(std::span<const Concerns::Member> dealings) const;
   std::optional<Bytes> news_for(const Concerns& concerns, Bearer bearer = Bearer::kKnown) const;
 
-  // Members of 0.5.0 take one record of each number, in order, and these serve them.
   uint32_t last_record_number() const;
   uint32_t revocation_version() const;  // no number up to this one is missing
-  std::optional<Bytes> revocations_after(uint32_t version) const;
   std::vector<Bytes> records_to_newest_key() const;
-  // The revocations that such a member may have missed, since another record has their number.
-  std::vector<Bytes> contested_revocations() const;
-  void drop_repeated();  // those, once later records say the same
 
   const FleetKey& root() const;               // the first key; it may since have been retired
   const std::vector<FleetKey>& keys() const;  // in force, oldest first; none if two have retired each other

@@ -9,7 +9,8 @@
 namespace sidelink::wire {
 namespace {
 
-// It has the number of one of the set's own records, and later ones have repeated both.
+// It has the number of one of the set's own records, and later ones have repeated both. Folders of releases
+// up to 0.7.0 dropped such a record.
 bool is_needless(const Bytes& record, const RecordSet& set) {
   const auto rivals = set.numbered(record_number(record));
   return !rivals.empty() && set.superseded(record) && std::ranges::all_of(rivals, [&](const auto* rival) {
@@ -202,39 +203,11 @@ uint32_t Trust::last_record_number() const {
 
 uint32_t Trust::revocation_version() const { return records_->gapless_until(); }
 
-// Of several with that number, the one that leads on to the newest key.
-std::optional<Bytes> Trust::revocations_after(uint32_t version) const {
-  const auto found = records_->numbered(version + 1);
-  if (found.empty()) return {};
-  const auto rank = [](const auto* each) {
-    return std::pair(each->second.generation, record_kind(each->first) != RecordKind::kRevoke);
-  };
-  return std::ranges::max(found, {}, rank)->first;
-}
-
 std::vector<Bytes> Trust::records_to_newest_key() const {
   std::vector<Bytes> wanted = records();
   const auto adds_key = [](const Bytes& record) { return record_kind(record) == RecordKind::kAddKey; };
   wanted.erase(std::find_if(wanted.rbegin(), wanted.rend(), adds_key).base(), wanted.end());
   return wanted;
-}
-
-std::vector<Bytes> Trust::contested_revocations() const {
-  std::vector<Bytes> found = records();
-  std::erase_if(found, [&](const Bytes& record) {
-    return record_kind(record) != RecordKind::kRevoke ||
-           records_->numbered(record_number(record)).size() == 1 || records_->superseded(record);
-  });
-  return found;
-}
-
-void Trust::drop_repeated() {
-  const auto kept = std::make_shared<RecordSet>(root());
-  for (const auto& [record, signer] : records_->all()) {
-    if (record == revocations_after(record_number(record) - 1) || !is_needless(record, *records_))
-      kept->add(record, signer);
-  }
-  records_ = kept;
 }
 
 const FleetKey& Trust::root() const { return records_->root(); }

@@ -51,13 +51,6 @@ void Fleet::revoke_before(uint32_t serial_min, Role role, std::span<const uint32
   }
 }
 
-void Fleet::repeat_contested() {
-  if (trust_.record_count() == trust_.last_record_number()) return;
-  for (const Bytes& record : trust_.contested_revocations())
-    publish(RecordKind::kRevoke, record_body(record));
-  trust_.drop_repeated();
-}
-
 void Fleet::rotate_key(Entropy& entropy) {
   const SigningKeys next = SigningKeys::generate(entropy);
   // The chain that cars use keeps its place. One that an unfinished rotation brought was never used.

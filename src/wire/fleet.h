@@ -35,9 +35,6 @@ class Fleet {
   // in use void those before it.
   void revoke_before(uint32_t serial_min, Role role, std::span<const uint32_t> ids);
 
-  // After two histories have merged, gives each revocation a number of its own, for members of 0.5.0.
-  void repeat_contested();
-
   // Signs with a new key from now on. The older ones stay in force until they are retired.
   void rotate_key(Entropy& entropy);
   void retire_old_keys();

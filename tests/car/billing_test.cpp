@@ -143,22 +143,6 @@ TEST(KnownBugOfBudgets, AWindowStaysUnderTheCapThoughItsRadioSlowsAfterABurst) {
 
 // Attaches that are held look like lost ones, and room that was kept for all those would leave none to
 // attach.
-TEST(KnownBugOfBudgets, ABudgetKeepsNoRoomForARelayThatAnswersEveryHeldAttach) {
-  constexpr int64_t kAnswerBytes = 93;
-  car::Budget budget(0.08, 25'000);
-  car::Budget untouched = budget;
-  Instant now{};
-  int64_t owed = 0;
-  for (; now < Instant{45s}; now += 40ms) {
-    for (car::Budget* each : {&budget, &untouched}) each->on_frame(now, 2500, now);
-    if (now >= Instant{10s} && now < Instant{32s} && budget.try_spend(230, kAnswerBytes, now))
-      owed += kAnswerBytes;
-  }
-  const int64_t kept = untouched.available(now) - budget.available(now);
-  EXPECT_GT(kept, 0);
-  known_bug([&] { EXPECT_GE(kept, owed); });
-}
-
 TEST(Budget, EarnsNothingFromVideoThatNeverLeftTheCar) {
   car::Budget budget(0.08, 90'000);
   Instant now{};

@@ -535,14 +535,6 @@ TEST_F(KnownBugOfLineage, RelaysThatWentBackBeforeThisReleaseAppliedAnythingAreF
   known_bug([&] { EXPECT_FALSE(refused); });
 }
 
-// A relay of 0.6.0 that is behind looks like one that has missed a change, and takes what its peers have.
-TEST_F(KnownBugOfLineage, AFolderThatAStaleRelayHasTakenIsSeenToBeOlderThanARelayOfTheLastRelease) {
-  const City theirs = of_another_folder();
-  run_all({"revoke car 1", "revoke car 2"});
-  const bool refused = is_refused_by({relay_with(city(), true), relay_with(theirs, false)});
-  known_bug([&] { EXPECT_TRUE(refused); });
-}
-
 // To the car, a folder and relays that were put back are like relays that missed the change.
 TEST_F(KnownBugOfKeys, ACarGoesBackToASiteOfAFleetThatWasPutBack) {
   const City backup = city();

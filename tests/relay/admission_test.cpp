@@ -160,16 +160,6 @@ TEST_F(Crowd, ForgeriesAndCopiesHaveNoStreamBarred) {
   EXPECT_TRUE(post(victim, {{.reply_wanted = true}}));
 }
 
-TEST_F(Crowd, ACarThatReportsAReleaseBeforeTheOldestServedIsNamedAndGetsNoMoreReplies) {
-  for (const Version version : {kOldestServed, Version{0x000400}}) {
-    Sender sender = attach(car(raw(version)));
-    const wire::UsageReport report{.entries = {{sender.stream}}, .standing = CarStanding{.version = version}};
-    EXPECT_TRUE(post(sender, {{.reply_wanted = true, .report = report}}));
-    EXPECT_EQ(post(sender, {{.reply_wanted = true}}).has_value(), version == kOldestServed);
-    EXPECT_EQ(relay.take_old_version_senders().empty(), version == kOldestServed);
-  }
-}
-
 TEST_F(Crowd, ABalancersHealthCheckIsNoCarOfAnOlderVersion) {
   const Address balancer = parse_address("192.0.2.1:4000").value();
   for (int first = 1; first < 128; ++first) {

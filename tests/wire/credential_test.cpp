@@ -65,9 +65,9 @@ TEST_F(Credentials, RecordsAreSmallAndApplyOnlyWholeAndOnceInAnyOrder) {
   std::vector<uint32_t> ids(100);
   std::iota(ids.begin(), ids.end(), 0);
   fleet.revoke(Role::kCar, ids);
-  EXPECT_TRUE(stale.apply_revocations(fleet.trust().revocations_after(1).value()));
+  EXPECT_TRUE(stale.apply_revocations(fleet.trust().records().at(1)));
   EXPECT_EQ(stale.revocation_version(), 0);
-  const Bytes first = fleet.trust().revocations_after(0).value();
+  const Bytes first = fleet.trust().records().at(0);
   EXPECT_LE(first.size(), kRevocationBytesMax);
   for (size_t i = 0; i < first.size(); ++i) {
     Bytes changed = first;
@@ -94,7 +94,7 @@ TEST_F(Credentials, AFleetKeyRotationOverlapsUntilTheOldKeyIsRetired) {
 
   old_key.revoke(Role::kCar, 1);
   old_key.revoke(Role::kCar, 5);
-  EXPECT_FALSE(stale.apply_revocations(old_key.trust().revocations_after(1).value(), Trust::Bearer::kAnyone));
+  EXPECT_FALSE(stale.apply_revocations(old_key.trust().records().back(), Trust::Bearer::kAnyone));
 
   fleet.retire_old_keys();
   stale.catch_up_with(fleet.trust());

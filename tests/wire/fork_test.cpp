@@ -80,19 +80,6 @@ TEST_F(Fork, KeysFromAFolderThatMissedTheirMembersRevocationAreVoid) {
   EXPECT_FALSE(fleet.trust().issued(longer.issue(Role::kCar, 3, entropy).credential));
 }
 
-TEST_F(Fork, OnceTheFolderHasBothACarThatGoesByNumbersLearnsAll) {
-  const Trust relay = merged(fleet.trust(), longer.trust());
-  Fleet both(fleet.keys(), relay);
-  both.repeat_contested();
-  EXPECT_EQ(both.trust().record_count(), both.trust().revocation_version()) << "0.5.0 can read the file";
-  EXPECT_TRUE(both.trust().extends(relay));
-  for (Trust car : {fleet.trust(), longer.trust()}) {
-    while (const auto next = both.trust().revocations_after(car.revocation_version()))
-      ASSERT_TRUE(car.apply_revocations(*next));
-    EXPECT_FALSE(car.issued(car_3) || car.issued(car_9));
-  }
-}
-
 TEST_F(Fork, AFileThatRepeatsOnlyOneSideStillLacksSomething) {
   fleet.revoke(Role::kCar, std::array{9U, 10U, 11U}, kNow + 2s);
   EXPECT_FALSE(fleet.trust().extends(longer.trust()));

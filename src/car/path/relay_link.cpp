@@ -26,7 +26,7 @@ size_t caused_bytes(const wire::UpMessage& message, const Prices& prices) {
   if (message.heartbeat.receipt_wanted) bytes += reply + wire::kStatusBytes;
   if (message.heartbeat.reply_wanted && message.probe && message.probe->trying) bytes += wire::kGreetingBytes;
   if (message.heartbeat.earlier_wanted) bytes += wire::kEarlierCountsBytesMax;
-  if (message.heartbeat.revocations_after) bytes += wire::kRevocationOptionBytesMax;
+  if (message.heartbeat.news_wanted) bytes += wire::kRevocationOptionBytesMax;
   if (message.probe && message.probe->urgent) bytes += reply + wire::kStatusBytes + kProbeBytesMax;
   if (message.probe && !message.probe->feedback.empty())
     bytes += wire::kSealedLengthBytes + message.probe->feedback.size();
@@ -291,7 +291,6 @@ SiteId RelayLink::next_in_sweep(const Route& route, const RelaySession::Question
 bool RelayLink::fetch_revocations(const Route& route, Instant now, bool in_one_question) {
   const RelaySession* session = sessions_.find(route.place);
   if (session == nullptr) return true;
-  const wire::Trust& trust = context_.trust;
   if (session->more_revocations) context_.relays_have_records = true;
   const RelaySession::Question& last = session->question;
   const bool told = last.answered && last.dealings_version == context_.dealings_version;
@@ -317,7 +316,7 @@ bool RelayLink::fetch_revocations(const Route& route, Instant now, bool in_one_q
     if (other != nullptr && !other->question.answered && now - other->question.sent < kAnswerWait)
       return true;
     fetched_last_ = route.place;
-    message.heartbeat.revocations_after = trust.revocation_version();
+    message.heartbeat.news_wanted = true;
     message.heartbeat.expiry_held = context_.renewal.value_or(context_.config.identity.credential).expiry;
     question.records_held = context_.records_learnt();
     ++question.records_asked;
