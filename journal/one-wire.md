@@ -28,3 +28,9 @@ The city file still writes some data as comments. Giving those keys of their own
 Nearly every feature had to edit `car.cpp` and `car_service.cpp`. `Car` now inherits its calls from five sides, each with its own header and source, so no caller changed.
 Accessors, as in `car.sending().start()`, would have been plainer, but would have changed hundreds of lines that others were editing. The service had only three callers, so
 it got accessors, and six parts that each own their state, status and metrics.
+
+## The last of the old members' code
+
+A second pass removed what had been left because it rebuilds everything: serving revocations by number, repeating contested ones under a new number, and the oldest release that a relay serves, which the wire's version had made unreachable.
+A car's request for news lost four bytes that nothing read. Two expected failures that needed a relay of 0.5.0 or 0.6.0 went too, as did the tests of the deleted code.
+What still names an earlier release in `src` reads its stored data, or explains the layout of a file.

@@ -293,11 +293,10 @@ TEST(Layout, AnOfferWhosePositionMayBeLateHasOnlyTheFlagOfItsTime) {
 TEST(Layout, Heartbeat) {
   expect_layout(Heartbeat{.closing = true}, write_heartbeat, read_heartbeat, hex("02 00"));
   const Heartbeat full{
-      true, false, 6,
+      true, false, true,
       UsageReport{9, {{kStream, kSite, {}, 300, 1}, {StreamId{2}, SiteId{3}, kWriter, 4, 5}}}};
   const Bytes fields = hex("05") + written(put_usage_report, *full.report, kStream) + hex("00");
-  expect_layout(full, write_heartbeat, read_heartbeat, fields + hex("01 08 00000006 00000000"),
-                fields.size());
+  expect_layout(full, write_heartbeat, read_heartbeat, fields + hex("01 04 00000000"), fields.size());
   expect_layout(UpMessage{.invitations = {{kCar, kWriter, 300}, {CarId{2}, kWriter, 0, Credential{}}}},
                 kWrite, up(Kind::kHeartbeat),
                 hex("00 02  0a0b0c0d 1112131415161718 ac02 00  00000002 1112131415161718 00 01") +
@@ -423,7 +422,7 @@ TEST(Limits, TheLargestOfEachMessageFitsInADatagram) {
       .requests = std::vector(kRequestsMax, Request{1, false, every_index(), every_index()})};
   const Bytes sealed = written(put_feedback, feedback) + tag();
   const ReportEntry entry{StreamId{2}, kSite, kWriter, UINT64_MAX, UINT64_MAX};
-  const Heartbeat heartbeat{true, true, 6, UsageReport{9, std::vector(kReportEntriesMax, entry)}};
+  const Heartbeat heartbeat{true, true, true, UsageReport{9, std::vector(kReportEntriesMax, entry)}};
   EXPECT_EQ(parse_feedback(sealed).value().requests.back().packets, every_index());
   for (const size_t bytes : {
            kUplinkWrapBytes + written(put_upload, grant, largest).size(),
