@@ -67,7 +67,8 @@ class Member:
 
     def start(self) -> "Member":
         with self.log.open("ab") as log:
-            command = [*self.prefix, *self.program, self.role, *(self.arguments or ["--config", str(self.config)])]
+            arguments = self.arguments or ["--config", str(self.config)]
+            command = [*self.prefix, *self.program, self.role, *arguments]
             process = self.process = subprocess.Popen(command, stdout=log, stderr=log)
         until(
             f"{self.name} is up", lambda: process.poll() is not None or self.call("GET", "/health")[0] == 200
