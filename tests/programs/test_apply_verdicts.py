@@ -52,13 +52,17 @@ class Verdicts(AppliedFleet):
         self.sidelink("revoke", "operator", "2")
         self.sidelink("apply")
 
-    def test_a_backups_revocation_gets_a_number_of_its_own(self) -> None:
+    def test_a_backups_revocation_holds_though_another_has_its_number(self) -> None:
         self.sidelink("revoke", "car", "1")
         self.sidelink("apply")
-        self.sidelink("revoke", "car", "2", "--fleet", str(self.backup))
+        self.sidelink("revoke", "operator", "2", "--fleet", str(self.backup))
         self.sidelink("apply", "--fleet", str(self.backup), expect=2)
-        self.assertRegex(self.relays[0].log.read_text(), "took [23] more records")
+        self.assertIn("took 1 more records", self.relays[0].log.read_text())
+        self.assertEqual(self.relays_that_serve_the_thief(), 0)
         self.assertIn("3 of 3", self.sidelink("apply", "--overwrite", "--fleet", str(self.backup)))
+        self.assertEqual(self.relays_that_serve_the_thief(), 0)
+        self.folder = self.backup
+        self.await_status()
 
     def test_a_backup_from_before_the_first_settings_goes_on_working(self) -> None:
         (self.folder / "settings.toml").write_text("resend = true\n")
