@@ -26,14 +26,13 @@ FIGURES = ("up_bytes down_bytes counted_by_cars counted_by_relays disputed unrep
 
 def timed(words: list[str | Path], folder: Path, output: Path) -> tuple[float, float, float]:
     """Seconds, CPU-seconds and the peak of memory in MB."""
-    began = time.monotonic()
     with output.open("wb") as out:
-        process = subprocess.Popen(words, cwd=folder, stdout=out, stderr=subprocess.PIPE)
-        errors = process.stderr.read() if process.stderr else b""
-        _, status, usage = os.wait4(process.pid, 0)
-    if status != 0:
-        sys.exit(f"{words}: {errors.decode()[-500:]}")
-    return time.monotonic() - began, usage.ru_utime + usage.ru_stime, usage.ru_maxrss / 1000
+        done = subprocess.run(["/usr/bin/time", "--format=%e %U %S %M", *words], cwd=folder, stdout=out,
+                              stderr=subprocess.PIPE, text=True)
+    if done.returncode != 0:
+        sys.exit(f"{words}: {done.stderr[-500:]}")
+    took, user, system, memory = map(float, done.stderr.splitlines()[-1].split())
+    return took, user + system, memory / 1000
 
 
 def relays_cpu_s(fleet: FarFleet) -> float:

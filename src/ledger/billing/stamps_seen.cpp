@@ -66,15 +66,15 @@ StreamId as_begun(StreamId statement, const std::set<uint64_t>& events) {
   return StreamId{mix(raw(statement) + next_giving_up(events))};
 }
 
-template <typename Id>
-void put_set(ByteWriter& out, const std::set<Id>& ids) {
+void put_set(ByteWriter& out, const auto& ids) {
   out.put_varint(ids.size());
-  for (const Id id : ids) out.put(id);
+  for (const auto id : ids) out.put(id);
 }
 
-template <typename Id>
-void get_set(ByteReader& in, std::set<Id>& ids) {
-  for (uint64_t left = in.get_varint(); left > 0 && in.ok(); --left) ids.insert(ids.end(), in.get<Id>());
+template <typename Set>
+void get_set(ByteReader& in, Set& ids) {
+  for (uint64_t left = in.get_varint(); left > 0 && in.ok(); --left)
+    ids.insert(ids.end(), in.get<typename Set::value_type>());
 }
 
 uint64_t count_in(const std::vector<Row>& stamps, const RowKey& key) {
@@ -477,7 +477,7 @@ void StampsSeen::note_closes_under_way(const Layout& layout, const Look& look, c
     return count_in(stamps, look.next_stamp.key) >= look.next_stamp.up && !shows_a_loss(look.shard, stamps);
   };
   if (!begun.empty() && read_stamps(layout, look.shard, ask, {look.next_stamp.key}).map(is_sound) == true)
-    changes_[look.shard].added.statements.merge(begun);
+    changes_[look.shard].added.statements.insert(begun.begin(), begun.end());
 }
 
 }  // namespace sidelink::ledger

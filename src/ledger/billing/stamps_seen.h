@@ -16,6 +16,8 @@
 // and those that were being made as it raised its stamp.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <filesystem>
 
 #include "ledger/billing/old_sums.h"
@@ -74,9 +76,9 @@ class StampsSeen {
     friend bool operator==(const Count&, const Count&) = default;
   };
   struct Seen {
-    std::map<uint32_t, Count> stamps;  // by name
-    std::set<StreamId> statements;
-    std::set<uint64_t> events;  // the ids of beginnings, starts and recorded losses
+    std::map<uint32_t, Count> stamps;      // by name
+    absl::btree_set<StreamId> statements;  // one for each closed day
+    std::set<uint64_t> events;             // the ids of beginnings, starts and recorded losses
   };
   // Of a loss, in one shard's stamps and starts.
   struct Signs {

@@ -81,7 +81,7 @@ Result<Answer> answer_from(const RowSource& store, const Question& question) {
   Answer answer;
   if (question.want == Question::Want::kCars)
     return store.cars(*ranges).map([&](const std::vector<Summary>& cars) {
-      for (const Summary& car : cars) answer.car_days.push_back({{car.key}});
+      for (const Summary& car : cars) answer.car_days.push_back({car});
       return std::move(answer);
     });
   Bill bill(question.grouping, question.filter.site);

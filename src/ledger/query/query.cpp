@@ -50,14 +50,14 @@ void discard_superseded(std::vector<Reply>& replies) {
   }
 }
 
-// The first answer is to the question as given. If that wants lines, the others may be only digests.
+// The first answer is to the question as given. The others may be only digests.
 Result<std::vector<Answer>> ask_homes(const Epoch& epoch, const Question& question, const AskSite& ask,
                                       bool at_once) {
   const std::span<const SiteId> homes = epoch.homes;
   const auto home = [&](size_t i) { return homes[(question.shard + i) % homes.size()]; };
-  const bool wants_lines = question.want == Question::Want::kLines;
   std::optional<Question> for_digests;
-  if (wants_lines) for_digests.emplace(question).want = Question::Want::kDigests;
+  if (question.want == Question::Want::kLines) for_digests.emplace(question).want = Question::Want::kDigests;
+  if (question.rows_from_one) for_digests.emplace(question).want = Question::Want::kCars;
   const Question& lesser = for_digests ? *for_digests : question;
   std::vector<Aside<Result<Answer>>> begun;
   for (size_t i = 1; i < epoch.majority() && at_once; ++i)
@@ -74,7 +74,7 @@ Result<std::vector<Answer>> ask_homes(const Epoch& epoch, const Question& questi
     const bool as_given = !early && std::ranges::none_of(replies, leads);
     replies.push_back(
         {home(i), early && !begun.empty() ? begun[i - 1].get() : ask(home(i), as_given ? question : lesser),
-         as_given || !wants_lines});
+         as_given || !for_digests});
     discard_superseded(replies);
   }
   for (Reply& reply : replies) {
@@ -82,7 +82,7 @@ Result<std::vector<Answer>> ask_homes(const Epoch& epoch, const Question& questi
     const bool as_given = std::ranges::none_of(replies, leads);
     Question again = as_given ? question : lesser;
     again.last_resort = true;
-    reply = {reply.home, ask(reply.home, again), as_given || !wants_lines};
+    reply = {reply.home, ask(reply.home, again), as_given || !for_digests};
     discard_superseded(replies);
   }
   if (count() < epoch.majority()) {

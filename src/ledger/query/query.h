@@ -95,7 +95,7 @@ struct Question {
   Shard shard = 0;
   Filter filter;
   Grouping grouping;
-  // kCars is quick, and only a guide: it gives no digests, and may lack the last seconds' cars.
+  // kCars gives digests quickly, but of entries it is only a guide: it may lack the last seconds'.
   // kStated is in day_lines.h.
   enum class Want : uint8_t {
     kDigests,
@@ -112,6 +112,7 @@ struct Question {
   std::vector<Row> rows;         // for kWrite: the home merges and syncs them before it answers
   bool live_apart = false;       // for kDigests and kLines: see live_legs.h
   bool last_resort = false;      // the asker's own: see kPassedOver
+  bool rows_from_one = false;    // the asker's own: with kRows, the rest of a majority is asked for kCars
   EpochNumber epoch = kFirstEpoch;
   // The asker's own: its city file may have ended that epoch at any time since then. A home is believed only
   // if it has that file too, or has been running for all of that time.

@@ -178,7 +178,9 @@ Error closed_in_part(Day day, const std::string& loss) {
 }
 
 AskSite ignoring_undecided(AskSite ask) {
-  return [ask = std::move(ask)](SiteId site, const Question& question) {
+  return [ask = std::move(ask)](SiteId site, Question question) {
+    if (question.car_days == std::vector{ballots_of(question.shard).first})
+      question.want = Question::Want::kRows;
     Result<Answer> answer = ask(site, question);
     if (!answer || answer->rows.empty() || answer->rows.front().key.section() != Section::kBallots)
       return answer;
@@ -212,12 +214,6 @@ Result<std::vector<BillLine>> read_shard_bill(const Layout& layout, const Questi
     days = read_closed_days(layout, question.shard, ask);
   }
   return fail(days.error());
-}
-
-Result<ClosedDays> read_closed_days(const Layout& layout, Shard shard, const AskSite& ask) {
-  return read_marked_rows(layout, shard, Section::kBallots, ask).map([](const std::vector<Row>& ballots) {
-    return ClosedDays(ballots);
-  });
 }
 
 Result<std::vector<BillLine>> read_bill(const Layout& layout, const Filter& filter, const Grouping& grouping,

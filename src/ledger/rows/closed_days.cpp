@@ -80,38 +80,46 @@ Row ballot_row(Shard shard, Ballot ballot, CloseStage stage, const Proposal& pro
 Day day_of_ballot(const Row& row) { return Day{std::chrono::days{mark_of(row.key).number}}; }
 
 ClosedDays::ClosedDays(std::span<const Row> ballots) {
-  days_.reserve(ballots.size());
+  Days days;
+  days.reserve(ballots.size());
   while (!ballots.empty()) {
     const Day day = day_of_ballot(ballots.front());
     const size_t count =
         std::ranges::find_if(ballots, [&](const Row& row) { return day_of_ballot(row) != day; }) -
         ballots.begin();
-    days_.emplace_back(day, state_of(ballots.first(count)));
+    days.emplace_back(day, state_of(ballots.first(count)));
     ballots = ballots.subspan(count);
   }
   closed_count_ =
-      std::ranges::count_if(days_, [](const auto& day) { return day.second.stage >= CloseStage::kDecided; });
+      std::ranges::count_if(days, [](const auto& day) { return day.second.stage >= CloseStage::kDecided; });
+  days_ = std::make_shared<const Days>(std::move(days));
+}
+
+const ClosedDays::Days& ClosedDays::begun() const {
+  static const Days kNone;
+  return days_ ? *days_ : kNone;
 }
 
 const ClosedDays::State& ClosedDays::state(Day day) const {
   static const State kOpen;
   const auto found = first_from(day);
-  return found != days_.end() && found->first == day ? found->second : kOpen;
+  return found != begun().end() && found->first == day ? found->second : kOpen;
 }
 
 std::optional<Day> ClosedDays::last_closed() const {
-  for (auto day = days_.rbegin(); day != days_.rend(); ++day) {
+  for (auto day = begun().rbegin(); day != begun().rend(); ++day) {
     if (is_plausible(day->first) && day->second.stage >= CloseStage::kDecided) return day->first;
   }
   return std::nullopt;
 }
 
 ClosedDays::Days::const_iterator ClosedDays::first_from(Day day) const {
-  if (days_.empty() || day <= days_.front().first) return days_.begin();
+  if (begun().empty() || day <= begun().front().first) return begun().begin();
   // Days are mostly closed without gaps, and a day's place then follows from its date.
-  const auto place = static_cast<size_t>((day - days_.front().first).count());
-  if (place < days_.size() && days_[place].first == day) return days_.begin() + static_cast<ptrdiff_t>(place);
-  return std::ranges::lower_bound(days_, day, {}, &Days::value_type::first);
+  const auto place = static_cast<size_t>((day - begun().front().first).count());
+  if (place < begun().size() && begun()[place].first == day)
+    return begun().begin() + static_cast<ptrdiff_t>(place);
+  return std::ranges::lower_bound(begun(), day, {}, &Days::value_type::first);
 }
 
 std::vector<StreamId> ClosedDays::statements(Day first, Day last) const {
@@ -122,7 +130,7 @@ std::vector<StreamId> ClosedDays::statements(Day first, Day last) const {
 
 std::vector<Proposal> ClosedDays::standing(Day first, Day last) const {
   std::vector<Proposal> all;
-  for (auto it = first_from(first); it != days_.end() && it->first <= last; ++it) {
+  for (auto it = first_from(first); it != begun().end() && it->first <= last; ++it) {
     if (it->second.stage >= CloseStage::kDecided)
       all.push_back({it->first, it->second.statement, it->second.manifest});
   }
@@ -131,7 +139,7 @@ std::vector<Proposal> ClosedDays::standing(Day first, Day last) const {
 
 std::vector<Proposal> ClosedDays::rivals(Day first, Day last) const {
   std::vector<Proposal> all;
-  for (auto it = first_from(first); it != days_.end() && it->first <= last; ++it)
+  for (auto it = first_from(first); it != begun().end() && it->first <= last; ++it)
     all.insert(all.end(), it->second.rivals.begin(), it->second.rivals.end());
   return all;
 }
@@ -161,7 +169,7 @@ std::set<Day> ClosedDays::closed_out_of_turn() const {
   }
   // Earlier releases' statements have at most a time.
   WallTime earliest = WallTime::max();
-  for (auto it = days_.rbegin(); it != days_.rend(); ++it) {
+  for (auto it = begun().rbegin(); it != begun().rend(); ++it) {
     if (it->second.stage < CloseStage::kDecided) continue;
     const WallTime made = it->second.manifest.value_or(Manifest{}).made;
     if (made > earliest || !it->second.rivals.empty()) days.insert(it->first);
@@ -171,7 +179,7 @@ std::set<Day> ClosedDays::closed_out_of_turn() const {
 }
 
 Day ClosedDays::next_short_of(CloseStage stage, Day day) const {
-  for (auto it = first_from(day); it != days_.end() && it->first == day && it->second.stage >= stage; ++it)
+  for (auto it = first_from(day); it != begun().end() && it->first == day && it->second.stage >= stage; ++it)
     day += kOneDay;
   return day;
 }

@@ -76,7 +76,7 @@ class ClosedDays {
   using Days = std::vector<std::pair<Day, State>>;  // ascending
 
   const State& state(Day day) const;
-  const Days& begun() const { return days_; }
+  const Days& begun() const;
   bool closed(Day day) const { return state(day).stage >= CloseStage::kDecided; }
   StreamId statement(Day day) const { return statement_id(day, state(day).statement); }
   std::vector<StreamId> statements(Day first, Day last) const;  // of the closed days among those
@@ -100,7 +100,7 @@ class ClosedDays {
  private:
   Days::const_iterator first_from(Day day) const;
 
-  Days days_;
+  std::shared_ptr<const Days> days_;  // copies share them
   size_t closed_count_ = 0;
 };
 

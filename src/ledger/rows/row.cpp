@@ -160,6 +160,12 @@ uint64_t digest(const Row& row) {
   return value;
 }
 
+uint64_t digest_of(std::span<const Row> rows) {
+  uint64_t all = 0;
+  for (const Row& row : rows) all ^= digest(row);
+  return all;
+}
+
 std::optional<unsigned> digests_making(uint64_t sum, std::span<const uint64_t> digests) {
   const unsigned end = 1U << std::min<size_t>(digests.size(), 8);
   unsigned chosen = 0;

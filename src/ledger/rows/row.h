@@ -187,6 +187,7 @@ Row to_row(const LedgerEntry& entry);
 std::vector<Row> to_rows(std::span<const LedgerEntry> entries);
 LedgerEntry to_entry(const Row& row);
 uint64_t digest(const Row& row);
+uint64_t digest_of(std::span<const Row> rows);
 
 // A bit for each of some digests whose exclusive-or is `sum`, if there are such among the first eight.
 std::optional<unsigned> digests_making(uint64_t sum, std::span<const uint64_t> digests);

@@ -98,12 +98,6 @@ bool is_sound(const fs::path& path) {
   });
 }
 
-uint64_t digest_of(std::span<const Row> rows) {
-  uint64_t all = 0;
-  for (const Row& row : rows) all ^= digest(row);
-  return all;
-}
-
 // A block that fails its checksum has other cars' entries too.
 std::vector<Row> sound_rows_of(LedgerFile& file, const Summary& car) {
   std::vector<Row> rows;
