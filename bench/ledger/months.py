@@ -58,7 +58,7 @@ class Months:
         first, last = (seeded - datetime.timedelta(age) for age in (days, 1))
         self.period = [f"--from={first}", f"--to={last}"]
 
-    def bill(self, what: str, *words: str) -> int:
+    def bill(self, what: str, *words: str) -> Path:
         before = relays_cpu_s(self.fleet)
         took, cpu, memory = timed([self.fleet.program, "ledger", "--format=csv", *words], self.fleet.folder,
                                   self.out)
@@ -66,7 +66,7 @@ class Months:
         with self.out.open("rb") as bill:
             digest = hashlib.file_digest(bill, "sha256").hexdigest()[:8]
         print(f"{what:<12}{took:6.1f} s {cpu:6.2f} + {relays:6.2f} CPU-s {memory:5.0f} MB  {digest}")
-        return total_of(self.out)
+        return self.out
 
     def await_files(self) -> None:
         began, before, count = time.monotonic(), relays_cpu_s(self.fleet), -1
@@ -92,12 +92,12 @@ class Months:
             assert what == "one car" or total_of(self.out) == total
 
     def measure(self, duckdb: Path | None) -> None:
-        total = self.bill("by car", *self.period)
+        total = total_of(self.bill("by car", *self.period))
         car = self.out.read_text().split("\n", 2)[1].split(",")[0]
-        assert self.bill("by site", *self.period, "--by=site") == total
+        assert total_of(self.bill("by site", *self.period, "--by=site")) == total
         self.bill("one car", *self.period, f"--car={car}")
         today = self.bill("open day", "--from=" + (self.fleet.folder / "seeded-on").read_text())
-        assert total + today == int((self.fleet.folder / "billed").read_text())
+        assert total + total_of(today) == int((self.fleet.folder / "billed").read_text())
         if duckdb:
             self.beside_duckdb(duckdb, car, total)
 

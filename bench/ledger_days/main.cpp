@@ -2,6 +2,7 @@
 // manifests that `sidelink ledger close` writes, without which a bill would skip their check.
 #include <CLI/CLI.hpp>
 #include <cmath>
+#include <numeric>
 #include <random>
 
 #include "ledger/query/bill.h"
@@ -96,12 +97,19 @@ Result<> write_all(const Options& options, const RowSink& take) {
   for (uint32_t car = 1; car <= options.cars; ++car) {
     if (shard_of(CarId{car}) < options.shards) cars[shard_of(CarId{car})].push_back(CarId{car});
   }
-  uint64_t billed = 0;
-  for (size_t shard = 0; shard < kShards; ++shard) {
-    if (Result<> written = write_shard(shard, cars[shard], options, take, billed); !written) return written;
-  }
-  fmt::print("{}\n", billed);
-  return {};
+  std::array<uint64_t, kShards> billed{};
+  std::mutex mutex;
+  const RowSink take_in_turn = [&](const std::vector<Row>& rows) {
+    const std::scoped_lock lock(mutex);
+    return take(rows);
+  };
+  const auto write = [&](Shard shard) {
+    return write_shard(shard, cars[shard], options, take_in_turn, billed[shard]);
+  };
+  constexpr size_t kThreads = 4;  // more would only wait for the file
+  return for_each_shard({}, kThreads, write).map([&] {
+    fmt::print("{}\n", std::reduce(billed.begin(), billed.end()));
+  });
 }
 
 }  // namespace
