@@ -147,9 +147,8 @@ TEST_F(Answers, ABillsPagesAreOfOneReadingUntilItIsForgotten) {
 TEST_F(Answers, ClosedDaysAreReadOnceAndALateEntryStillCounts) {
   drive(1, kFirst, 100);
   drive(1, kToday - days(1), 10);
-  const ledger::AskSite writing = [&](SiteId site, const ledger::Question& question) {
-    if (question.want != ledger::Question::Want::kWrite) return ask_store(store)(site, question);
-    return store.save(question.rows).map([] { return ledger::Answer(); });
+  const ledger::AskSite writing = [&](SiteId, const ledger::Question& question) {
+    return answer_or_save(store, question);
   };
   ASSERT_EQ(
       close_days(ledger::lone_layout(), ledger::shard_of(CarId{1}), std::array{kFirst}, entropy, writing),
