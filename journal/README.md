@@ -20,7 +20,7 @@ These are the decisions that stand, at least in part. [Replaced decisions, revie
 - **Replication:** [our own and not a store](ledger-replication.md); [who speaks for a site](ledger-incarnations.md); [sites and shards](ledger-sites.md); [epochs and healing](ledger-epochs.md); [founders](ledger-founders.md); [metros](metros.md); [old relays and new disks](old-relays-and-new-disks.md); [failed syncs](failed-syncs.md); [ended epochs](ledger-ended-epochs.md); [three homes and missed ends](three-homes-and-missed-ends.md); [the fleet's mark](fleet-mark.md); [one verdict](one-verdict.md).
 - **Lost disks:** [past the cover](recovery-past-the-cover.md); [no clock dates a loss](losses-without-clocks.md); [stamps](ledger-stamps.md).
 - **The store:** [a log inside SQLite](ledger-store.md); [live entries](live-entries.md); [sorted runs](sorted-runs.md); [damage and full disks](ledger-format-2.md); [keeping every leg](ledger-every-leg.md).
-- **Bills:** [closing a day](ledger-closing.md); [a closed day as a file](day-files.md), which is not built; [large bills](streaming-bills.md); [carriers' files](operators-files.md); [rows that are no records](rows-that-are-no-records.md).
+- **Bills:** [closing a day](ledger-closing.md); [a closed day as a file](day-files.md), and [its first design](day-files-first-design.md), with erasure; [large bills](streaming-bills.md); [carriers' files](operators-files.md); [rows that are no records](rows-that-are-no-records.md).
 
 ## Security
 

@@ -1,4 +1,4 @@
-/* Rules 1 to 8 of journal/day-files.md, which are not built yet: one entry, while its day becomes a file.
+/* Rules 1 to 8 of journal/day-files-first-design.md, on which erasure would build: one entry, while its day becomes a file.
  *
  * One or two CLOSERS each draft a file, and may stop for good after any step. The ballots are rows, so by homes.pml
  * a read of them sees every write that has ended. With LOSSES, disks are lost any number of times, one at a time,

@@ -1,4 +1,4 @@
-/* Rules 9 to 12 of journal/day-files.md, which are not built yet: erasing one car's detail of one closed day.
+/* Rules 9 to 12 of journal/day-files-first-design.md, which are not built yet: erasing one car's detail of one closed day.
  *
  * The day's file has the old entry. The late one comes at any time. An order
  * first seals the car's day, and takes effect when a later day is closed, which by days.pml is one step. Each home
