@@ -27,7 +27,7 @@ before the first file could be written, and any slip would have lost a closed da
 3. **`ledger.db` names its files.** A file is synced before the commit that names it and drops its rows, and is deleted only after the commit that no longer does. A crash can leave only a file too many, which is taken in at the next start.
    Without that table a deleted file would go unseen, and its home would go on voting. Listing a shard would also have to open 548 files.
 4. **A damaged or missing file costs its shard's standing, and nothing else.** The relay waits until the others are sound, as for a damaged `ledger.db`. One commit then drops the file and the claim to hold that shard.
-   A statement without a manifest is the exception, and costs the whole ledger, since nothing would show a bill that it is missing.
+   A statement without a manifest is the exception, and costs the whole ledger, since nothing would show a bill that it is missing. So does a file whose reads keep failing, though the new ledger takes in the sound files.
 5. **One home's lines are believed only for a file that the closer's manifest fits,** by weight, and by hash where it has one. A manifest that a restore made is not enough, since it says only what that backup had.
 
 The fleet's mark is outside the hash, so that `--of-this-fleet` leaves the ballots true. The first design's salt is left out with erasure.
@@ -37,7 +37,7 @@ The fleet's mark is outside the hash, so that `--of-this-fleet` leaves the ballo
 A thread of each store packs any decided statement that it holds whole as rows, newest first in each shard. That is the conversion of every format, and also of a restore, and of rows that came by datagram. Nothing waits for it.
 It stops before the disk is full, since the rows' pages stay in `ledger.db`. A start that finds that file four fifths free writes it anew. Doing so at once would have stalled all homes of a shard together.
 
-The tests convert the released folders of formats 2 to 6 with the power cut again and again, and compare the bill after each cut. Format 1 has no closed days, and `test_upgrade` runs format 8 on real relays.
+The tests convert the released folders of formats 2 to 8 with the power cut again and again, and compare the bill after each cut. Format 1 has no closed days, and `test_day_files.py` runs format 8 on real relays.
 **The faulty disk takes back only SQLite's writes,** so the order of a day file's own syncs is by reading, and was not tested by a cut.
 
 ## Figures

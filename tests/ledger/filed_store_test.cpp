@@ -319,7 +319,7 @@ TEST_P(Conversion, OfAReleasedFolderKeepsEveryRowThroughPowerCuts) {
 
 INSTANTIATE_TEST_SUITE_P(Formats, Conversion,
                          testing::Values(VERSION_2_FILES, VERSION_3_FILES, VERSION_4_FILES, VERSION_5_FILES,
-                                         VERSION_6_FILES),
+                                         VERSION_6_FILES, VERSION_8_FILES),
                          [](const auto& each) {
                            return std::string(1, std::string_view(each.param).back());
                          });

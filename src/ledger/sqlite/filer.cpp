@@ -6,6 +6,7 @@
 
 #include "base/background.h"
 #include "base/quota.h"
+#include "base/random.h"
 #include "ledger/query/day_lines.h"
 
 namespace sidelink::ledger {
@@ -30,6 +31,7 @@ constexpr uint64_t kDiskSharesOfWhichOneStaysFree = 20;
 Filer::Filer(StoreFile& file, const fs::path& folder, const FleetMark& fleet, Adopt adopt)
     : file_(file), folder_(Folder::file_in(folder)), fleet_(fleet), adopt_(std::move(adopt)) {
   due_.fill(Clock::now());
+  scrub_shard_ = static_cast<Shard>(SystemEntropy().next());  // a round takes longer than some relays run
   thread_ = std::thread([this] { run(); });
 }
 
