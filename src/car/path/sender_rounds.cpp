@@ -176,7 +176,7 @@ wire::Answers SenderPath::answers_owed(SiteId site, Instant now) const {
     const bool ahead = peer.next.due > now + kRepeatGap;
     if (ahead && peer.next.due < round.due) round = peer.next;
     if (peer.seats.contains(site) && peer.seats.at(site).owed)
-      next = std::min(next, peer.seats.at(site).owed->left + kRoundGap);
+      next = std::min(next, peer.seats.at(site).owed->left + round_trip().round_gap());
   }
   if (round.due - gathering_time() < next + kAnswerWait) next = round.due - gathering_time();
   wire::Answers answers;

@@ -88,7 +88,8 @@ Instant SenderPath::try_due(const Peer& peer, size_t rank, Instant now) const {
         is_pressing(peer, now) || (state == kFailing && peer.best == Grade::kSlow && peer.asks(now));
     due = std::max(due, owed ? tried + gap_max : ration_due(peer));
   }
-  return site == peer.next.site && due > peer.next.due - kRepeatGap ? kNever : due;  // its round will do
+  const Instant round_near = peer.next.due - (round_trip().round_gap() - kRoundGap) - kRepeatGap;
+  return site == peer.next.site && due > round_near ? kNever : due;  // its round will do
 }
 
 }  // namespace sidelink::car

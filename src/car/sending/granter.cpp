@@ -16,13 +16,19 @@ constexpr double kMildLoss = 0.15;
 
 // Outside bursts, a round of resends fails this often, by its request or by its copy.
 constexpr double kFirstRoundFails = 0.15;
+constexpr double kFirstRoundFailsInCompany = 0.3;
 constexpr double kLaterRoundFails = 0.4;
-constexpr double kRadioSure = 0.99;  // with a better chance, no repair is considered
+constexpr double kRadioSure = 0.95;  // with a better chance, no repair is considered
 
 // That model may not fit the street. So with each frame that a receiver misses the radio is trusted less,
 // until cellular has saved it one. Two rounds that fail count as a miss.
 constexpr int kMissesBorne = 2;
 constexpr double kDoubtPerMiss = 0.1;
+
+constexpr double kFramesSavedMin = 0.5;  // that a repair is expected to save
+
+// A smaller frame earns less. That costs nothing where repairs would be late, so such a miss counts for more.
+constexpr double kLateStrain = 1.4;
 
 double burst_loss(const Watcher& watcher, Instant now) {
   return now - watcher.last_heard < kBurstNewsLife ? watcher.state.burst_loss : 0;
@@ -92,7 +98,8 @@ void Granter::weigh_strain(const SentFrame& frame, Instant now) {
     const auto ask = std::ranges::find(frame.asks, watcher.car, &Ask::car);
     const bool counts =
         ask != frame.asks.end() && burst_loss(watcher, now) < kMildLoss && !context_.air.is_busy(now);
-    fortune_of(watcher).strain.note(counts ? ask->chance_missed() : 0);
+    const double weight = counts && ask->refusal == Counter::kRefusedLate ? kLateStrain : 1;
+    fortune_of(watcher).strain.note(counts ? weight * ask->chance_missed() : 0);
   }
 }
 
@@ -220,10 +227,25 @@ Duration Granter::journey_min(const Ask& ask) const {
   return std::min(path_.round_trip().least(), fortunes_.at(ask.car).journeys.usual_answer() + kJourneyError);
 }
 
-double Granter::chance(const SentFrame& frame, const Ask& ask, Instant now) {
+// Our round trip, unless even its least is slower than answers have been.
+Journey Granter::journey_guess(const Ask& ask) const {
   const RoundTrip& trip = path_.round_trip();
-  return fortunes_[ask.car].journeys.chance(frame.time_left(ask, now), ask.wanted.size(),
-                                            {trip.mean(), trip.deviation()}, now);
+  const Duration least = journey_min(ask);
+  return least < trip.least() ? Journey{least, least / 3} : Journey{trip.mean(), trip.deviation()};
+}
+
+double Granter::chance(const SentFrame& frame, const Ask& ask, Instant now) {
+  return fortunes_[ask.car].journeys.chance(frame.time_left(ask, now), ask.wanted.size(), journey_guess(ask), now);
+}
+
+// It will probably be late, by the last few journeys and by all of them, and no promise needs it: as an overdue
+// rescue, or as the first after a stop. A frame that ends a freeze, or that others need, is worth a poorer chance.
+bool Granter::is_long_shot(const SentFrame& frame, const Ask& ask, Instant now) {
+  Fortune& fortune = fortunes_[ask.car];
+  fortune.stopped = fortune.stopped || (ask.chance == 0 && fortune.journeys.is_hopeless(now));
+  const double chance_min = kFramesSavedMin / (worth(ask.since_shown) + frame.dependants);
+  return ask.chance < chance_min && !ask.overdue() && !fortune.stopped &&
+         fortune.journeys.usual_chance(frame.time_left(ask, now), ask.wanted.size(), journey_guess(ask)) < chance_min;
 }
 
 void Granter::weigh_misses(Ask& ask, Instant now) {
@@ -242,7 +264,8 @@ double Granter::resend(const SentFrame& frame, Ask& ask, Instant now) {
   if (!ask.direct || !(ask.helped || resender_.has_room(now))) return 0;
   Race& race = ask.race;
   const bool failed = race.made - ask.first_made > race.round_trip * 3 / 2;
-  race.loss = ask.in_burst && !ask.helped ? ask.burst_loss : failed ? kLaterRoundFails : kFirstRoundFails;
+  const double first_fails = context_.channel.is_crowded(now) ? kFirstRoundFailsInCompany : kFirstRoundFails;
+  race.loss = ask.in_burst && !ask.helped ? ask.burst_loss : failed ? kLaterRoundFails : first_fails;
   const bool failed_twice = !ask.in_burst && race.made - ask.first_made > race.round_trip * 5 / 2;
   const double trusted =
       std::max(1 - kDoubtPerMiss * std::max(ask.misses - kMissesBorne, failed_twice ? 1 : 0), 0.0);
@@ -275,7 +298,10 @@ void Granter::decide(Instant now) {
         ask.route = *path_.route(ask.car);
         ask.chance = chance(frame, ask, now);
         weigh_misses(ask, now);
-        asks.push_back(&ask);
+        if (is_long_shot(frame, ask, now))
+          ask.refuse(Counter::kRefusedLate, context_.counters);
+        else
+          asks.push_back(&ask);
       }
     }
     buyer_.set_links(links(now));
@@ -370,6 +396,7 @@ void Granter::grant(SentFrame& frame, SiteId site, const Asks& asks, Instant now
   for (Ask* ask : asks) {
     path_.note_granted(ask->car, site, frame.number, now);
     fortunes_[ask->car].hunger.note_granted(now);
+    fortunes_[ask->car].stopped = false;
     ++context_.troubles.repairs.granted;
     quota_.note_granted(ask->car, ask->wanted.size(), now);
     ask->wanted.clear();

@@ -83,6 +83,7 @@ class Granter {
     Instant shown;  // the capture of the last frame that it showed, as its requests tell
     uint8_t rescues = 0;
     Hunger hunger{kLongAgo};
+    bool stopped = false;  // its repairs were, for their lateness, and none has been granted since
     Strain strain;
     Instant helped_at = kLongAgo;  // when it last asked another receiver for resends
     Instant sounded_at = kLongAgo;
@@ -93,6 +94,8 @@ class Granter {
   Buyer::Links links(Instant now);
   std::optional<Counter> obstacle(const SentFrame& frame, const Ask& ask, Instant now) const;
   Duration journey_min(const Ask& ask) const;
+  Journey journey_guess(const Ask& ask) const;
+  bool is_long_shot(const SentFrame& frame, const Ask& ask, Instant now);
   double chance(const SentFrame& frame, const Ask& ask, Instant now);
   double resend(const SentFrame& frame, Ask& ask, Instant now);
   void weigh_strain(const SentFrame& frame, Instant now);

@@ -61,7 +61,8 @@ constexpr int kFewPackets = 4;
 constexpr Duration kSoundedSpacingMin = 3ms;
 constexpr size_t kGapsToMeasure = 7;  // the receiver's figure rests on so many
 
-// Two quick journeys end a slow spell in which no more than an eighth of the last so many were quick.
+// Two quick journeys end a slow spell in which no more than an eighth of the last so many were quick, and
+// a quarter within any deadline. With more, it was the jitter of a slow cell, which goes on.
 constexpr std::ptrdiff_t kSpellSamples = 16;
 
 double weight_at(Duration age) { return std::pow(1 + to_ms(age) / to_ms(kFresh), -kAgePower) + kWeightMin; }
@@ -203,11 +204,12 @@ bool JourneyHistory::is_ordinary(Duration took) const {
 // Else its samples would outweigh the new ones for many seconds, since few repairs are bought to add any.
 void JourneyHistory::forget_slow_spell() {
   const auto quick = [&](const Sample& each) { return is_quick(each); };
+  const auto possible = [](const Sample& each) { return each.took < kFrameDeadline; };
   const std::ptrdiff_t earlier = std::min(std::ssize(samples_) - 2, kSpellSamples);
   if (earlier < kLateRunMax) return;
   const auto last_two = samples_.end() - 2;
   if (std::all_of(last_two, samples_.end(), quick) &&
-      std::count_if(last_two - earlier, last_two, quick) <= earlier / 8)
+      std::count_if(last_two - earlier, last_two, quick) <= earlier / 8 && std::count_if(last_two - earlier, last_two, possible) <= earlier / 4)
     std::erase_if(samples_, std::not_fn(quick));
 }
 
@@ -231,6 +233,11 @@ bool JourneyHistory::all_too_slow(Instant now) const {
 bool JourneyHistory::stopped(Instant now) const {
   return unproved_.frames >= kUnprovedMax && unproved_.late >= kUnprovedLate &&
          now - unproved_.since > kSpikeMax;
+}
+
+bool JourneyHistory::is_hopeless(Instant now) const {
+  return stopped(now) ||
+         std::ranges::all_of(last_answers_, [](const Sample& each) { return each.took >= kFrameDeadline; });
 }
 
 bool JourneyHistory::is_asking(Instant now) const {
@@ -297,17 +304,26 @@ void JourneyHistory::judge_run(Lateness& lateness) const {
     lateness.sound_at = lateness.until + kAlike / 2;
 }
 
-double JourneyHistory::chance(Duration left, size_t packets, const Journey& guess, Instant now) const {
-  if (all_too_slow(now) || stopped(now)) return 0;
+template <typename Weigh>
+double JourneyHistory::share_in_time(Duration left, size_t packets, const Journey& guess, Weigh weight_of) const {
   left -= static_cast<int64_t>(packets) * spacing();
   double weights = kGuessWeight / (1 + static_cast<double>(samples_.size()) / kGuessSamples);
   double in_time = weights * chance_in_time(guess, left);
   for (const Sample& sample : samples_) {
-    const double weight = sample.weight * weight_at(now - sample.at);
+    const double weight = sample.weight * weight_of(sample);
     weights += weight;
     in_time += weight * chance_in_time({sample.took, guess.deviation / kSharper}, left);
   }
   return in_time / weights;
+}
+
+double JourneyHistory::chance(Duration left, size_t packets, const Journey& guess, Instant now) const {
+  if (all_too_slow(now) || stopped(now)) return 0;
+  return share_in_time(left, packets, guess, [&](const Sample& each) { return weight_at(now - each.at); });
+}
+
+double JourneyHistory::usual_chance(Duration left, size_t packets, const Journey& guess) const {
+  return share_in_time(left, packets, guess, [](const Sample&) { return 1.0; });
 }
 
 }  // namespace sidelink::car

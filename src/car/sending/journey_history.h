@@ -56,11 +56,14 @@ class JourneyHistory {
 
   // That the last of so many packets arrives within `left`. `guess` stands in for what is not yet known.
   double chance(Duration left, size_t packets, const Journey& guess, Instant now) const;
+  // The same if old journeys count as much as new ones. In a busy cell one delay says little of the next.
+  double usual_chance(Duration left, size_t packets, const Journey& guess) const;
 
   // The middle one of the last three answers' journeys. With none it is too long for any repair.
   Duration usual_answer() const;
 
   Lateness lateness(Instant now) const;
+  bool is_hopeless(Instant now) const;  // no repair could lately have been in time, however soon it was asked for
 
  private:
   struct Sent {
@@ -90,6 +93,8 @@ class JourneyHistory {
 
   void conclude(const Sent& sent, Duration took);
   void add(Instant at, Duration took);
+  template <typename Weigh>
+  double share_in_time(Duration left, size_t packets, const Journey& guess, Weigh weight_of) const;
   void forget_slow_spell();
   void bound_spacing(Cargo cargo, Duration took);
   Duration spacing() const { return std::min(spacing_, spacing_max_.value_or(spacing_)); }
