@@ -41,6 +41,15 @@ TEST_F(SlowCell, ARelayThatIsCutOffFromAReceiverIsLeftInTimeWithLegsOf120Ms) {
     EXPECT_LE(time_past_a_cut_with_legs_slower_by(112ms, phase), 2s) << to_ms(phase);
 }
 
+// By then its rounds are as far apart as they get.
+TEST_F(SlowCell, AFarRelayThatIsCutOffIsLeftInTimeAfterLong) {
+  for (const Duration slower : {25ms, 34ms, 42ms}) {
+    for (Duration phase = 8s; phase < 9100ms; phase += 150ms)
+      EXPECT_LE(time_past_a_cut_with_legs_slower_by(slower, phase), 2s)
+          << to_ms(slower) << ' ' << to_ms(phase);
+  }
+}
+
 TEST_F(SlowCell, ANewThinStreamSurvivesTheDeathOfTheRelayThatAnsweredFirst) {
   const Duration took = time_to_start_losing([](const Datagram& datagram) {
     return datagram.kind() == Kind::kAttached ? std::optional(datagram.from) : std::nullopt;

@@ -33,6 +33,17 @@ TEST(HardStreets, BehindASlowCellSmallerFramesAreMissedLess) {
   EXPECT_LT(shrunk["frames"]["shrunk_without_trouble"], shrunk["frames"]["due"].get<int>() / 100);
 }
 
+TEST(HardStreets, BehindASlowCellFewRepairsAreBoughtThatComeLate) {
+  const auto cellular = summary_of(R"(
+    duration_s = 30
+    direct.burst_loss = 0
+    cellular.leg_delay_ms = [3, 40]
+    convoys = [{count = 4, receivers = 1}])",
+                                   false)["cellular"];
+  const double repairs = cellular["share"].get<double>() - cellular["control_share"].get<double>();
+  EXPECT_LT(repairs * cellular["late_share"].get<double>(), 0.004);
+}
+
 TEST(HardStreets, FramesHaveTheirFullSizeAgainOnceTheCellIsQuick) {
   const ScratchFolder folder;
   const Scenario scenario = scenario_from(kRealCamera + std::string(R"(
@@ -77,7 +88,7 @@ TEST(HardStreets, AmongStrangersAStreamSendsFewerShortMessagesAndKeepsItsSize) {
   EXPECT_GT(crowded["video"]["mbps_mean"], 3.5);
 }
 
-// The rounds alone take 0.27% of the stream.
+// The rounds alone take 0.19% of the stream.
 TEST(HardStreets, LittleIsSpentOnRelaysThatAreAllTooFarForAnyRepair) {
   const auto summary = summary_of(R"(
     duration_s = 30
@@ -85,7 +96,7 @@ TEST(HardStreets, LittleIsSpentOnRelaysThatAreAllTooFarForAnyRepair) {
     cellular.leg_delay_ms = [30, 37]
     convoys = [{count = 1}])",
                                   false);
-  EXPECT_LT(summary["cellular"]["share"], 0.0045);
+  EXPECT_LT(summary["cellular"]["share"], 0.003);
 }
 
 }  // namespace

@@ -48,13 +48,15 @@ class RoundTrip {
   // What two round trips, which is a probe's way to the sender and back, seldom exceed.
   Duration trip_max() const { return 2 * mean() + std::max<Duration>(5 * deviation(), 30ms); }
   bool too_slow() const { return late_run_ >= 3; }  // lately, for any repair
-  // A slow cell has quick moments, and needs its rounds to find them. A far relay has none.
-  Duration round_gap() const { return late_run_ >= kFarRun ? kFarRoundGap : kRoundGap; }
+  // A slow cell has quick moments, and needs its rounds to find them. A far relay has none. But if it is
+  // farther still, a failover needs the time.
+  Duration round_gap() const { return late_run_ >= kFarRun && mean() < kFarMax ? kFarRoundGap : kRoundGap; }
 
  private:
   static constexpr Duration kSpike = 100ms;
   static constexpr Duration kClearFall = 25ms;
   static constexpr int kFarRun = 10;
+  static constexpr Duration kFarMax = 85ms;
   static constexpr double kMemory = 60;  // samples
 
   double weight_ = 0;

@@ -8,7 +8,7 @@
 namespace sidelink::car {
 
 inline constexpr Duration kRoundGap = 720ms;  // between rounds of probes, which are most of a stream's upkeep
-inline constexpr Duration kFarRoundGap = 1040ms;  // where no relay is near enough for any repair
+inline constexpr Duration kFarRoundGap = 1040ms;         // where no relay is near enough for any repair
 inline constexpr Duration kAnswerWait = 80ms;            // for a relay's answer. See also RoundTrip::wait()
 inline constexpr Duration kTryGap = 60ms;                // between one car's tries at different relays
 inline constexpr Duration kRepeatGap = 3 * kAnswerWait;  // trouble that is over sooner may have been a spike

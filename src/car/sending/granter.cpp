@@ -235,17 +235,20 @@ Journey Granter::journey_guess(const Ask& ask) const {
 }
 
 double Granter::chance(const SentFrame& frame, const Ask& ask, Instant now) {
-  return fortunes_[ask.car].journeys.chance(frame.time_left(ask, now), ask.wanted.size(), journey_guess(ask), now);
+  return fortunes_[ask.car].journeys.chance(frame.time_left(ask, now), ask.wanted.size(), journey_guess(ask),
+                                            now);
 }
 
-// It will probably be late, by the last few journeys and by all of them, and no promise needs it: as an overdue
-// rescue, or as the first after a stop. A frame that ends a freeze, or that others need, is worth a poorer chance.
+// It will probably be late, by the last few journeys and by all of them, and no promise needs it: as an
+// overdue rescue, or as the first after a stop. A frame that ends a freeze, or that others need, is worth a
+// poorer chance.
 bool Granter::is_long_shot(const SentFrame& frame, const Ask& ask, Instant now) {
   Fortune& fortune = fortunes_[ask.car];
   fortune.stopped = fortune.stopped || (ask.chance == 0 && fortune.journeys.is_hopeless(now));
   const double chance_min = kFramesSavedMin / (worth(ask.since_shown) + frame.dependants);
   return ask.chance < chance_min && !ask.overdue() && !fortune.stopped &&
-         fortune.journeys.usual_chance(frame.time_left(ask, now), ask.wanted.size(), journey_guess(ask)) < chance_min;
+         fortune.journeys.usual_chance(frame.time_left(ask, now), ask.wanted.size(), journey_guess(ask)) <
+             chance_min;
 }
 
 void Granter::weigh_misses(Ask& ask, Instant now) {

@@ -61,8 +61,9 @@ constexpr int kFewPackets = 4;
 constexpr Duration kSoundedSpacingMin = 3ms;
 constexpr size_t kGapsToMeasure = 7;  // the receiver's figure rests on so many
 
-// Two quick journeys end a slow spell in which no more than an eighth of the last so many were quick, and
-// a quarter within any deadline. With more, it was the jitter of a slow cell, which goes on.
+// Two quick journeys end a slow spell in which no more than an eighth of the last so many were quick, or
+// nearly as quick as they. With more, it was the jitter of a slow cell, which goes on.
+constexpr Duration kNearlyAsQuick = 10ms;
 constexpr std::ptrdiff_t kSpellSamples = 16;
 
 double weight_at(Duration age) { return std::pow(1 + to_ms(age) / to_ms(kFresh), -kAgePower) + kWeightMin; }
@@ -204,12 +205,13 @@ bool JourneyHistory::is_ordinary(Duration took) const {
 // Else its samples would outweigh the new ones for many seconds, since few repairs are bought to add any.
 void JourneyHistory::forget_slow_spell() {
   const auto quick = [&](const Sample& each) { return is_quick(each); };
-  const auto possible = [](const Sample& each) { return each.took < kFrameDeadline; };
   const std::ptrdiff_t earlier = std::min(std::ssize(samples_) - 2, kSpellSamples);
   if (earlier < kLateRunMax) return;
   const auto last_two = samples_.end() - 2;
+  const Duration near = std::max(last_two[0].took, last_two[1].took) + kNearlyAsQuick;
+  const auto alike = [&](const Sample& each) { return is_quick(each) || each.took < near; };
   if (std::all_of(last_two, samples_.end(), quick) &&
-      std::count_if(last_two - earlier, last_two, quick) <= earlier / 8 && std::count_if(last_two - earlier, last_two, possible) <= earlier / 4)
+      std::count_if(last_two - earlier, last_two, alike) <= earlier / 8)
     std::erase_if(samples_, std::not_fn(quick));
 }
 
@@ -305,7 +307,8 @@ void JourneyHistory::judge_run(Lateness& lateness) const {
 }
 
 template <typename Weigh>
-double JourneyHistory::share_in_time(Duration left, size_t packets, const Journey& guess, Weigh weight_of) const {
+double JourneyHistory::share_in_time(Duration left, size_t packets, const Journey& guess,
+                                     Weigh weight_of) const {
   left -= static_cast<int64_t>(packets) * spacing();
   double weights = kGuessWeight / (1 + static_cast<double>(samples_.size()) / kGuessSamples);
   double in_time = weights * chance_in_time(guess, left);

@@ -63,7 +63,8 @@ class JourneyHistory {
   Duration usual_answer() const;
 
   Lateness lateness(Instant now) const;
-  bool is_hopeless(Instant now) const;  // no repair could lately have been in time, however soon it was asked for
+  bool is_hopeless(
+      Instant now) const;  // no repair could lately have been in time, however soon it was asked for
 
  private:
   struct Sent {
