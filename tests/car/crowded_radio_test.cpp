@@ -48,6 +48,23 @@ struct CrowdedRadio : TripTest {
   uint32_t offers = 0;
 };
 
+// A car that hears little cannot tell how little, so it must not pace its deposits by the loss that it sees.
+TEST_F(CrowdedRadio, ASenderDepositsFortyTimesASecondInABurst) {
+  run_in_company(4s);
+  for (const uint16_t site : {0, 1}) trip->stop_relay(SiteId(site));
+  size_t deposits = 0;
+  trip->hears = [&](CarId listener, const Datagram& datagram) {
+    const bool is_a_plea = datagram.bytes.size() < sizeof(wire::Signature);
+    if (Street::car_at(datagram.from) == kSender && listener == kFar && datagram.kind() == Kind::kDeposit)
+      deposits += is_a_plea ? 0 : 1;
+    return trip->entropy.next() % 100 >= 60;
+  };
+  run_in_company(2s);
+  deposits = 0;
+  run_in_company(2s);
+  EXPECT_GE(deposits, 79);
+}
+
 // All three cars hear the other stream. Every tenth frame is lost, and so is whatever the viewers say of it.
 struct CrowdedReferences : CrowdedRadio {
   // Of the times that the encoder asked, those when it was given a frame that a viewer did not have.

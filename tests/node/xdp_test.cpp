@@ -177,7 +177,7 @@ TEST_P(Xdp, EachUplinkComesByAnyQueueToItsWorkerAndLaneAndAllElseToTheKernel) {
 TEST_P(Xdp, AnUplinkForAnotherPortOrHostIsLeftAlone) {
   const auto other = open_socket(kPort + 1);
   car_->send(cable_.relay(kPort + 1), uplink(wire::Kind::kHeartbeat, 0));
-  car_->send(*parse_address(GetParam() ? "[fd77::1]:7400" : "10.77.0.1:7400"),
+  car_->send(*parse_address(GetParam() ? "[fd77::1]:7400" : "192.0.2.1:7400"),
              uplink(wire::Kind::kHeartbeat, 0));
   send_up(*car_, uplink(wire::Kind::kHeartbeat, 0, 41));
   EXPECT_TRUE(next(*other));
