@@ -9,8 +9,8 @@ These are the decisions that stand, at least in part. [Replaced decisions, revie
 
 - **The job:** [where the time goes](where-the-time-goes.md), and [again](where-the-time-goes-again.md); [the number that matters](main-job.md); [the sender decides](sender-authority.md); [the fewest frames that could be missed](roofline.md).
 - **Finding a loss:** [loss detection](loss-detection.md); [when to ask](when-to-ask.md); [one resend for each request](one-resend.md); [one scheduler for both paths](both-paths.md); [airtime](airtime.md).
-- **Buying a repair:** [which frames](pricing.md); [the price](market.md); [small frames](small-frames.md); [one price for both](one-price.md); [the price in a burst](freezes.md); [learning from repairs](journeys.md); [a least rate](simple-sender.md); [narrow streams](narrow-rescues.md); [smaller while it pays](smaller-while-it-pays.md).
-- **The path:** [two relays for each receiver](two-relays.md), in place of [one for each stream](repair-path.md); [rationed tries](rationed-tries.md); [failovers at the least rate](thin-failovers.md); [a state for each relay](relay-states.md); [no second modem](two-modems.md); [rounds](rounds.md); [a crowded cell](overload.md); [each cell apart](cells-apart.md); [modems that sleep](sleeping-modems.md).
+- **Buying a repair:** [which frames](pricing.md); [the price](market.md); [small frames](small-frames.md); [one price for both](one-price.md); [the price in a burst](freezes.md); [learning from repairs](journeys.md); [a least rate](simple-sender.md); [narrow streams](narrow-rescues.md); [smaller while it pays](smaller-while-it-pays.md); [long shots](long-shots.md).
+- **The path:** [two relays for each receiver](two-relays.md), in place of [one for each stream](repair-path.md); [rationed tries](rationed-tries.md); [failovers at the least rate](thin-failovers.md); [a state for each relay](relay-states.md); [clocks in doubt](clocks-in-doubt.md); [no second modem](two-modems.md); [rounds](rounds.md); [a crowded cell](overload.md); [each cell apart](cells-apart.md); [modems that sleep](sleeping-modems.md).
 - **The channel:** [taking turns](taking-turns.md); [a busy street](busy-street.md); [a fair queue](fair-queue.md); [whole claims](queue-of-claims.md); [short streams](short-streams.md); [joining](joining-step-by-step.md); [measured rates](measured-rates.md); [a radio with slots](nr-v2x.md); [true frames](true-frames.md); [a full channel](full-channel.md); [complaints](complaints.md); [colliding reservations](colliding-reservations.md); [judging a full channel](judging-a-full-channel.md).
 - **Clocks:** [a shared clock](shared-clock.md); [a clock that nothing adjusts](slewed-clocks.md).
 
@@ -47,5 +47,5 @@ These are the decisions that stand, at least in part. [Replaced decisions, revie
 ## Lab
 
 - **Models:** [links](link-models.md); [contention](channel-model.md); [ns-3](ns3-bridge.md); [a busy street](seeing-the-street.md).
-- **Running:** [the simulator](simulator.md); [real time](real-time-runs.md); [the fault search](fault-search.md); [a metro's load](metro-load.md), and [a metro that loses a relay](metro-failover.md); [GStreamer and SRT](peers.md), and [real cars beside them](real-cars-beside-peers.md); [the demo](demo.md).
+- **Running:** [the simulator](simulator.md); [real time](real-time-runs.md); [the fault search](fault-search.md); [a metro's load](metro-load.md), and [a metro that loses a relay](metro-failover.md); [GStreamer and SRT](peers.md), and [real cars beside them](real-cars-beside-peers.md); [on the hard streets](real-cars-on-hard-streets.md); [the demo](demo.md).
 - **Checking:** [the checker](checker.md); [small frames](judging-small-frames.md); [from outside](outside-check.md), and [again for 0.8.0](outside-check-0.8.0.md); [upgrades](upgrade-0.4.0.md), and [that from 0.5.0](upgrade-0.6.0.md); [CI](ci.md), and [its gate](ci-gate.md); [one wire](one-wire.md); [an archive and an image](portable.md); [tests that pinned a seed](pinned-seeds.md); [awake cores, and a lock](awake-cores.md); [the manual](manual-0.3.0.md), and [halving it](short-manual.md).

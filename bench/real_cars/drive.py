@@ -341,7 +341,7 @@ def measure(options: argparse.Namespace, folder: Path) -> None:
                     total.add({f"sim_{key}": [figures["frames"][key], 1] for key in ("due", "shown")})
                     total.add({f"sim missed {key}": [n, 1] for key, n in figures["frames"]["causes"].items()})
                     for way, spans in figures["frames"]["stages_ms"].items():
-                        spans["encoding"] += spans.pop("camera")
+                        spans["encoding"] = spans.get("encoding", 0) + spans.pop("camera", 0)
                         total.add({f"sim {way} {stage}": [ms, 1] for stage, ms in spans.items()})
     for name, total in totals.items():
         print(f"{name}: {total.line()}\n  missed, in points: {total.causes()}")

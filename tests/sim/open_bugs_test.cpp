@@ -195,6 +195,17 @@ TEST(KnownBugOfTheSearch, ALoneFastStreamOnSlotsHasNoRescues) {
   expect_known_breach_in_search(93000003781, "failover.rescues_stopped");
 }
 
+TEST(FoundSeed, AStreamAtTheLeastRateOnSlotsGetsRepairsOnceAllHasHealed) {
+  Scenario scenario = random_scenario(77000000686);
+  for (uint64_t other = 1; other <= 12; scenario.seed = other++) {
+    const ScratchFolder folder;
+    ASSERT_TRUE(simulate(scenario, {folder / "out", 1}));
+    ASSERT_TRUE(check::judge(folder / "out", 1, [&](const check::Convoy& convoy) {
+      EXPECT_THAT(find_stalls(scenario, convoy), testing::IsEmpty()) << "seed " << scenario.seed;
+    }));
+  }
+}
+
 TEST(ShortStreams, NoneWaitsWhileOnlyOneOtherIsOnTheAir) {
   expect_no_breach_in_search(991000770, "failover.waited_though_channel_had_room");
 }
