@@ -8,7 +8,7 @@
 #include "ledger/query/read.h"
 #include "ledger/query/silent_sites.h"
 #include "ledger/sqlite/archives.h"
-#include "ledger/sqlite/backup.h"
+#include "ledger/sqlite/backup_folder.h"
 #include "wire/city_file.h"
 
 namespace sidelink::cli {
@@ -39,7 +39,7 @@ Result<std::string> read_once(const Source& source, const Filter& filter, const 
       judge(source.witnesses, source.layout, source.ask, filter, Purpose::kBill, read, source.threads);
   if (!verdict) return fail(verdict.error());
   // A backup that overlapped a close has the right totals, and can never be finished.
-  if (const std::optional<Day> day = verdict->recorded.half_closed; day && !source.is_file)
+  if (const std::optional<Day> day = verdict->left_half_closed(); day && !source.is_file)
     return verdict->recorded.losses.empty() && verdict->witnessed.empty()
                ? fail(being_closed(*day))
                : fail(closed_in_part(*day, verdict->warning()));
@@ -167,6 +167,14 @@ CLI::Validator between(double low, double high) {
   return {check, ""};
 }
 
+CLI::Validator newest_backup() {
+  const auto find = [](std::string& path) {
+    const Result<std::filesystem::path> backup = backup_at(path);
+    return backup ? CLI::ExistingFile(path = *backup) : backup.error().message;
+  };
+  return {find, "PATH"};
+}
+
 void add_city(CLI::App& app, LedgerOptions& options) {
   app.add_option("--city", options.city, "The city file")->capture_default_str();
 }
@@ -186,8 +194,8 @@ void add_query(CLI::App& app, LedgerOptions& options) {
 
 void add_report(CLI::App& app, LedgerOptions& options) {
   add_query(app, options);
-  app.add_option("--backup", options.backup, "Read this backup, and not the relays")
-      ->check(CLI::ExistingFile);
+  app.add_option("--backup", options.backup, "Read this backup, or a folder's newest, and not the relays")
+      ->transform(newest_backup());
   add_format(app, options);
 }
 

@@ -36,6 +36,7 @@ LedgerAction add_restore(CLI::App& parent, LedgerOptions& options);
 LedgerAction add_doubt(CLI::App& parent, LedgerOptions& options);
 
 CLI::App* add_action(CLI::App& app, const char* name, const char* summary, const char* example);
+CLI::Validator newest_backup();  // takes a backup, and turns a folder of them into its newest
 void add_city(CLI::App& app, LedgerOptions& options);
 void add_operator(CLI::App& app, LedgerOptions& options);  // the city and the identity
 void add_format(CLI::App& app, LedgerOptions& options);

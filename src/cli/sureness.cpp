@@ -3,6 +3,7 @@
 #include <absl/strings/strip.h>
 
 #include "ledger/query/aside.h"
+#include "node/io/clock.h"
 
 namespace sidelink::cli {
 
@@ -21,6 +22,15 @@ std::string joined(const std::string& one, const std::string& other) {
 std::string Verdict::warning() const {
   const std::string lacking(archived ? "" : absl::StripPrefix(archived.error().message, kUnsure));
   return joined(lacking, joined(recorded.warning(), recorded.endless ? unrecorded : witnessed));
+}
+
+// Each shard's figures are right whether or not a running close has reached it. But a day that stays half
+// closed may be one that some shards have forgotten.
+std::optional<Day> Verdict::left_half_closed() const {
+  constexpr auto kCloseLasts = 30min;
+  const bool running = recorded.closing_since && recorded.losses.empty() && witnessed.empty() && archived &&
+                       abs(node::Clock().wall() - *recorded.closing_since) < kCloseLasts;
+  return running ? std::nullopt : recorded.half_closed;
 }
 
 // After a loss, a day that is half closed may be one that some shards have forgotten.

@@ -21,6 +21,7 @@ struct Verdict {
   std::string warning() const;  // empty only if it is sure
   // A backup or a statement outlasts any warning. This fails unless the ledger's rows carry every doubt, and
   // while a loss that no operator has accepted or dated may yet be restored.
+  std::optional<Day> left_half_closed() const;  // by no close that is still running
   Result<> vouched() const;
   // A loss that has its last day leaves lower bounds, but nothing to do.
   bool needs_the_operator() const { return recorded.endless || !archived || !witnessed.empty(); }

@@ -64,7 +64,8 @@ TEST(DayFile, AStatementThatLacksAnyOneRowIsNotWholeAndProvesNothing) {
     std::vector<Row> rows = drawn.rows;
     rows.erase(rows.begin() + static_cast<ptrdiff_t>(i));
     ASSERT_FALSE(is_whole(drawn.proposal, rows)) << i;
-    ASSERT_FALSE(proves(DayFile::of(pack_day(kDrawnShard, drawn.proposal.id(), rows))->label(), drawn.proposal));
+    ASSERT_FALSE(
+        proves(DayFile::of(pack_day(kDrawnShard, drawn.proposal.id(), rows))->label(), drawn.proposal));
   }
 }
 
@@ -108,7 +109,8 @@ TEST_F(FiledDays, ABillAsksOneHomeOnceAndReadsNoRowOfAStatement) {
     EXPECT_FALSE(is_packed(question.filter.section));
     return city_.ask()(home, question);
   };
-  EXPECT_EQ(sum_of(read_bill(layout_, {day(0), day(2), kCar}, kBySite, ask).value()).billed, (Traffic{11, 22}));
+  EXPECT_EQ(sum_of(read_bill(layout_, {day(0), day(2), kCar}, kBySite, ask).value()).billed,
+            (Traffic{11, 22}));
   EXPECT_EQ(asked, 1);
 }
 

@@ -36,7 +36,8 @@ struct DrawnDay {
       Adjustments late;
       if (dice() % 7 == 0) late.entries = draw_entries(car, day - kOneDay, 2);
       for (const Row& entry : late.entries)
-        late.lines.push_back({car, to_entry_key(entry.key).stream, {}, day, {entry.up}, {}, {}, 0, 0, 0, entry.up});
+        late.lines.push_back(
+            {car, to_entry_key(entry.key).stream, {}, day, {entry.up}, {}, {}, 0, 0, 0, entry.up});
       const std::vector<Row> own = draw_entries(car, day, dice() % 5 == 0 ? 0 : 1 + dice() % 60);
       std::ranges::move(pack(car, proposal.id(), own, late), std::back_inserter(rows));
     }

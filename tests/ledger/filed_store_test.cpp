@@ -121,7 +121,9 @@ class TwoFiledDays : public testing::Test {
     change();
     store_.emplace(folder_.path());
   }
-  fs::path path_of(const DrawnDay& drawn) const { return DayFolder(folder_ / "ledger.db").path_of(drawn.label); }
+  fs::path path_of(const DrawnDay& drawn) const {
+    return DayFolder(folder_ / "ledger.db").path_of(drawn.label);
+  }
   Result<Answer> lines() {
     return answer_from(store(), {.shard = kDrawnShard,
                                  .filter = {.closed = {days_[0].proposal.id(), days_[1].proposal.id()}},
@@ -178,7 +180,8 @@ TEST_F(TwoFiledDays, ALedgerThatIsLostTakesInTheSoundFilesThatAreLeft) {
 TEST_F(TwoFiledDays, ADraftIsKeptUntilAnotherIsDecided) {
   const DrawnDay draft(day(2), 3, 20);
   const DrawnDay decided(day(2), 4, 20);
-  ASSERT_TRUE(store().save({ballot_row(kDrawnShard, draft.proposal.statement, CloseStage::kPrepared, {day(2)})}));
+  ASSERT_TRUE(
+      store().save({ballot_row(kDrawnShard, draft.proposal.statement, CloseStage::kPrepared, {day(2)})}));
   ASSERT_TRUE(store().save_day(draft.file));
   ASSERT_TRUE(store().save_day(decided.file));
   ASSERT_TRUE(store().save({decided.ballot(CloseStage::kAccepted)}));
@@ -193,10 +196,12 @@ TEST_F(TwoFiledDays, ARestoreOverADamagedLedgerKeepsItsFiles) {
   const ScratchFolder empty;
   { const OpenStore other(empty.path()); }
   restart_after([&] {
-    Database(folder_ / "ledger.db", Database::Access::kWrite, {}).execute("UPDATE membership SET checksum = 0");
+    Database(folder_ / "ledger.db", Database::Access::kWrite, {})
+        .execute("UPDATE membership SET checksum = 0");
     ASSERT_TRUE(restore_all(empty / "ledger.db", folder_.path()));
     ASSERT_TRUE(fs::exists(folder_ / "damaged-1.db"));
-    EXPECT_EQ(LedgerFile(folder_ / "ledger.db", Database::Access::kRead).files().labels(kDrawnShard).size(), 2);
+    EXPECT_EQ(LedgerFile(folder_ / "ledger.db", Database::Access::kRead).files().labels(kDrawnShard).size(),
+              2);
   });
   EXPECT_EQ(rows_in(store()), before_);
 }
@@ -285,7 +290,9 @@ TEST_P(Conversion, OfAReleasedFolderKeepsEveryRowThroughPowerCuts) {
 INSTANTIATE_TEST_SUITE_P(Formats, Conversion,
                          testing::Values(VERSION_2_FILES, VERSION_3_FILES, VERSION_4_FILES, VERSION_5_FILES,
                                          VERSION_6_FILES),
-                         [](const auto& each) { return std::string(1, std::string_view(each.param).back()); });
+                         [](const auto& each) {
+                           return std::string(1, std::string_view(each.param).back());
+                         });
 
 }  // namespace
 }  // namespace sidelink::ledger

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "ledger/query/copying.h"
 #include "ledger/query/day_lines.h"
 #include "ledger/query/found_stamps.h"
 #include "ledger/query/in_flight.h"
@@ -11,18 +12,55 @@
 #include "ledger/query/packing.h"
 #include "ledger/query/read.h"
 #include "ledger/query/transfer.h"
+#include "ledger/rows/legs.h"
 
 namespace sidelink::ledger {
 namespace {
 
-// A shard's day is packed in memory, where a car takes about 10 kB.
-constexpr uint64_t kCarsPackedAtOnce = 50'000;
+// In cars' days. One takes about 3 kB in a draft, and 10 kB while it is packed.
+constexpr size_t kDraftedAtOnce = 100'000;
+// Their files share this machine's uplink, and bills wait for them.
+constexpr size_t kFencedAtOnce = 20'000;
+
+// The entries of the days as they were before the fence, so that few need be read behind it.
+class Draft {
+ public:
+  Result<> read(const Layout& layout, Shard shard, std::span<const ListedCarDay> car_days,
+                const AskSite& ask) {
+    const RowSink keep = [&](const std::vector<Row>& rows) {
+      for_each_branch(rows, Level::kCar, [&](std::span<const Row> entries) {
+        legs_[branch(entries.front().key, Level::kCar).first] = pack_legs(entries);
+      });
+      return Result<>();
+    };
+    std::vector<Row> unheld;
+    return copy_rows(layout, {layout.fingerprint(), shard}, car_days, ask, {}, keep, &unheld);
+  }
+
+  std::vector<Row> take(const RowKey& car_day) {
+    const auto legs = legs_.extract(car_day);
+    return legs ? unpack_legs(car_day, legs.mapped()) : std::vector<Row>();
+  }
+
+ private:
+  std::map<RowKey, Bytes> legs_;
+};
+
+// Entries of other days are taken in as undated ones, since any earlier statement may have had them.
+Result<std::vector<ListedCarDay>> list_entries(const Layout& layout, Shard shard, Day first, Day last,
+                                               const AskSite& ask) {
+  const Filter period{std::max(first, kFirstPlausibleDay), std::min(last, kLastPlausibleDay)};
+  return list_with_digests(layout, {layout.fingerprint(), shard, period}, ask);
+}
+
+Day day_of_listed(const ListedCarDay& listed) { return listed.key.day(); }
 
 // One try at closing, under one ballot.
 class Attempt {
  public:
-  Attempt(const Layout& layout, Shard shard, std::span<const Day> days, const AskSite& ask, WallTime now)
-      : layout_(layout), shard_(shard), ask_(noting_lives(ask)), now_(now) {
+  Attempt(const Layout& layout, Shard shard, std::span<const Day> days, const AskSite& ask, WallTime now,
+          Draft& draft)
+      : layout_(layout), shard_(shard), ask_(noting_lives(ask)), now_(now), draft_(draft) {
     for (const Day day : days) proposals_.push_back({day});
   }
 
@@ -80,10 +118,7 @@ class Attempt {
   Result<> propose() {
     const Result<FoundStamps> stamps = read_every_stamp(layout_, shard_, ask_);
     if (!stamps) return fail(stamps.error());
-    // Entries of other days are taken in as undated ones, since any earlier statement may have had them.
-    const Filter period{std::max(proposals_.front().day, kFirstPlausibleDay),
-                        std::min(proposals_.back().day, kLastPlausibleDay)};
-    const auto car_days = list_car_days(layout_, {layout_.fingerprint(), shard_, period}, ask_);
+    const auto car_days = list_entries(layout_, shard_, proposals_.front().day, proposals_.back().day, ask_);
     if (!car_days) return fail(car_days.error());
     for (Proposal& proposal : proposals_) {
       const ClosedDays::State& state = known_.state(proposal.day);
@@ -91,11 +126,9 @@ class Attempt {
       Result<> ready;
       if (proposal.statement == 0) {
         proposal = {proposal.day, ballot_, Manifest{.made = now_, .basis = known_.basis()}};
-        static InFlight packing(kCarsPackedAtOnce);
-        const std::span<const RowKey> cars =
-            std::ranges::equal_range(*car_days, proposal.day, {}, &RowKey::day);
-        ready = packing.hold_during(cars.size(),
-                                    [&] { return write_statement(proposal.day, cars, *proposal.manifest); });
+        ready = write_statement(proposal.day,
+                                std::ranges::equal_range(*car_days, proposal.day, {}, day_of_listed),
+                                *proposal.manifest);
       } else {
         ready = check_statements(layout_, shard_, {proposal}, ask_);
       }
@@ -159,7 +192,7 @@ class Attempt {
         });
   }
 
-  Result<> write_statement(Day day, std::span<const RowKey> car_days, Manifest& manifest) {
+  Result<> write_statement(Day day, std::span<const ListedCarDay> car_days, Manifest& manifest) {
     const Question question{layout_.fingerprint(), shard_, {day, day}};
     LateEntriesByCar late;
     Result<> read = read_late_entries(layout_, question, known_, ask_, late);
@@ -179,7 +212,8 @@ class Attempt {
       return Result<>();
     };
     std::vector<Row> held_by_the_legs;
-    read = merge_rows(layout_, {layout_.fingerprint(), shard_}, car_days, ask_, take, &held_by_the_legs);
+    read = copy_rows(layout_, {layout_.fingerprint(), shard_}, car_days, ask_,
+                     std::bind_front(&Draft::take, &draft_), take, &held_by_the_legs);
     while (!late.empty()) add(late.begin()->first, {});
     if (!read || packed.empty()) return read;
     normalize(packed);
@@ -194,6 +228,7 @@ class Attempt {
   const Shard shard_;
   const AskSite ask_;
   const WallTime now_;
+  Draft& draft_;
   std::mutex answered_mutex_;           // the homes of one question may be asked at once
   std::set<SiteIncarnation> answered_;  // once the entries have been read, only since then
   ClosedDays known_;
@@ -206,8 +241,32 @@ class Attempt {
 }  // namespace
 
 Result<bool> close_days(const Layout& layout, Shard shard, std::span<const Day> days, Entropy& entropy,
-                        const AskSite& ask, WallTime now) {
-  return Attempt(layout, shard, days, ask, now).run(entropy);
+                        const AskSite& ask, WallTime now, const std::function<Result<>()>& before_fence) {
+  static InFlight drafted(kDraftedAtOnce);
+  static InFlight fenced(kFencedAtOnce);
+  const Result<ClosedDays> known = read_closed_days(layout, shard, ask);
+  if (!known) return fail(known.error());
+  if (std::ranges::all_of(days, [&](Day day) { return known->closed(day); })) return true;
+  Result<std::vector<ListedCarDay>> listed = list_entries(layout, shard, days.front(), days.back(), ask);
+  if (!listed) return fail(listed.error());
+  std::erase_if(*listed, [&](const ListedCarDay& each) {
+    return !each.digest || !std::ranges::binary_search(days, each.key.day()) ||
+           known->state(each.key.day()).statement != 0;
+  });
+  listed->resize(std::min(listed->size(), kDraftedAtOnce));
+  Draft draft;
+  bool closed = false;
+  const auto decide = [&] {
+    return (before_fence ? before_fence() : Result<>())
+        .and_then([&] { return Attempt(layout, shard, days, ask, now, draft).run(entropy); })
+        .map([&](bool done) { closed = done; });
+  };
+  const auto draft_and_decide = [&] {
+    return draft.read(layout, shard, *listed, ask).and_then([&] {
+      return fenced.hold_during(listed->size(), decide);
+    });
+  };
+  return drafted.hold_during(listed->size(), draft_and_decide).map([&] { return closed; });
 }
 
 Result<> mark_archived(const Layout& layout, Shard shard, std::span<const Day> days, const AskSite& ask) {

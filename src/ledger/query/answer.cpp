@@ -1,5 +1,6 @@
 // One home's side of a query.
 #include "ledger/query/bill.h"
+#include "ledger/query/copying.h"
 #include "ledger/query/day_lines.h"
 #include "ledger/query/live_legs.h"
 #include "ledger/query/transfer.h"
@@ -76,6 +77,7 @@ void add_rests(std::vector<Answer::CarDay>& car_days, std::span<const Summary> r
 Result<Answer> answer_from(const RowSource& store, const Question& question) {
   if (question.is_about_files()) return show_files(store, question);
   if (question.want == Question::Want::kStated) return answer_from_files(store, question);
+  if (question.want == Question::Want::kLegs) return show_legs(store, question);
   const Result<std::vector<KeyRange>> ranges = ranges_of(store, question);
   if (!ranges) return fail(ranges.error());
   Answer answer;

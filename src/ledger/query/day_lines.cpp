@@ -110,12 +110,11 @@ class FileReader {
   Day day_{};  // of those
 };
 
-// A restore gives an earlier release's statement a manifest from the rows that its backup has.
+}  // namespace
+
 bool has_closers_manifest(const Proposal& statement) {
   return statement.manifest && (statement.manifest->basis != 0 || statement.manifest->made != WallTime{});
 }
-
-}  // namespace
 
 Bytes pack_day(Shard shard, StreamId statement, std::span<const Row> rows) {
   return write_day_file(shard, statement, rows, summing_by(false), summing_by(true));

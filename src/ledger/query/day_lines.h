@@ -11,6 +11,9 @@ Bytes pack_day(Shard shard, StreamId statement, std::span<const Row> rows);
 // Whether these rows of a statement, in key order, are all that it has, as far as anything can tell.
 bool is_whole(const Proposal& statement, std::span<const Row> rows);
 
+// A restore gives an earlier release's statement a manifest from the rows that its backup has.
+bool has_closers_manifest(const Proposal& statement);
+
 // Whether that file has all of the statement's lines. Only a manifest that its closer wrote can show that.
 bool proves(const DayLabel& label, const Proposal& statement);
 

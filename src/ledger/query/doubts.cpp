@@ -80,7 +80,11 @@ Result<Doubts> read_with_doubts(const Layout& layout, const Filter& filter, cons
   };
 
   Doubts doubts;
-  std::map<Day, size_t> shards_closed;
+  struct Closing {
+    size_t shards = 0;
+    WallTime since = WallTime::max();  // or none, if the day has an archive
+  };
+  std::map<Day, Closing> closings;
   std::mutex mutex;
   const auto read_after = [&](Shard shard) -> Result<> {
     const Result<ClosedDays> days = read_closed_days(layout, shard, ask);
@@ -96,8 +100,12 @@ Result<Doubts> read_with_doubts(const Layout& layout, const Filter& filter, cons
       for (const auto& [day, more] : *twice) doubts.closed_twice[day] += more;
       doubts.unsettled.add(std::move(*unsettled));
       doubts.unsettled.add(stated_unsettled(losses.rows(), filter));
-      for (const Proposal& each : days->standing(filter.day_first, filter.day_last))
-        ++shards_closed[each.day];
+      for (const Proposal& each : days->standing(filter.day_first, filter.day_last)) {
+        const bool archived = days->state(each.day).stage == CloseStage::kArchived;
+        Closing& closing = closings[each.day];
+        closing = {closing.shards + 1,
+                   std::min(closing.since, archived ? WallTime{} : each.manifest.value_or(Manifest{}).made)};
+      }
       for (const Loss& loss : losses.all()) {
         if (before[shard].made_up.contains(loss) ||
             !losses.touches(loss, before[shard].days, filter.day_first, filter.day_last))
@@ -112,9 +120,10 @@ Result<Doubts> read_with_doubts(const Layout& layout, const Filter& filter, cons
       .and_then(read_bill)
       .and_then([&] { return for_each_shard(filter, threads, read_after); })
       .map([&] {
-        for (const auto& [day, shards] : shards_closed) {
-          if (!filter.car && shards + filter.left_out.count() < kShards && !doubts.half_closed)
-            doubts.half_closed = day;
+        for (const auto& [day, closing] : closings) {
+          if (filter.car || closing.shards + filter.left_out.count() >= kShards) continue;
+          doubts.half_closed = doubts.half_closed.value_or(day);
+          doubts.closing_since = std::min(closing.since, doubts.closing_since.value_or(closing.since));
         }
         return std::move(doubts);
       });

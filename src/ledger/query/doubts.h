@@ -20,6 +20,8 @@ struct Doubts {
   // Days with a second statement that gives other bytes, and how many more those are.
   std::map<Day, int64_t> closed_twice;
   std::optional<Day> half_closed;  // the first of its days that is closed in only some shards
+  // When the first close of such a day began. It is long ago if one has an archive, and so was closed in all.
+  std::optional<WallTime> closing_since;
 
   std::string warning() const;  // empty if the figures are exact
 };

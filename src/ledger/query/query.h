@@ -96,7 +96,7 @@ struct Question {
   Filter filter;
   Grouping grouping;
   // kCars is quick, and only a guide: it gives no digests, and may lack the last seconds' cars.
-  // kStated is in day_lines.h.
+  // kStated is in day_lines.h, and kLegs in copying.h.
   enum class Want : uint8_t {
     kDigests,
     kLines,
@@ -104,6 +104,7 @@ struct Question {
     kWrite,
     kCars,
     kStated,
+    kLegs,
     kHave,
     kGet,
     kPut

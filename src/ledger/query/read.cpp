@@ -1,5 +1,7 @@
 #include "ledger/query/read.h"
 
+#include <thread>
+
 #include "ledger/query/bill.h"
 #include "ledger/query/day_lines.h"
 #include "ledger/query/late_entries.h"
@@ -152,6 +154,20 @@ class ShardReader {
   Bill bill_;
 };
 
+// Only over a network does time pass for a closer while this thread sleeps.
+Result<ClosedDays> read_after_fence(const Layout& layout, const Question& question, const AskSite& ask) {
+  constexpr Duration kPauseMin = 20ms;
+  const auto began = std::chrono::steady_clock::now();
+  for (;;) {
+    Result<ClosedDays> days = read_closed_days(layout, question.shard, ask);
+    const auto waited = std::chrono::steady_clock::now() - began;
+    if (!days || !days->first_fenced(question.filter.day_first, question.filter.day_last) ||
+        !layout.asks_at_once || waited >= kFenceLasts)
+      return days;
+    std::this_thread::sleep_for(kPauseMin + waited / 8);
+  }
+}
+
 // A loss can take a close back to an earlier stage, after the day's archive has been made.
 Error why_undecided(const Layout& layout, Shard shard, const ClosedDays& days, Day day, const AskSite& ask) {
   const Result<Losses> losses = read_losses(layout, shard, ask);
@@ -194,14 +210,12 @@ Result<std::vector<BillLine>> read_shard_bill(const Layout& layout, const Questi
                                               const AskSite& ask, WholeStatements* whole) {
   const Filter& filter = question.filter;
   WholeStatements own_whole;
-  Result<ClosedDays> days = read_closed_days(layout, question.shard, ask);
+  Result<ClosedDays> days = read_after_fence(layout, question, ask);
   std::optional<std::vector<StreamId>> closed_when_read;
   Result<std::vector<BillLine>> lines;
   for (int tries = 0; days; ++tries) {
-    for (const auto& [day, state] : days->begun()) {
-      if (state.stage < CloseStage::kDecided && filter.day_first <= day && day <= filter.day_last)
-        return fail(why_undecided(layout, question.shard, *days, day, ask));
-    }
+    if (const std::optional<Day> day = days->first_fenced(filter.day_first, filter.day_last))
+      return fail(why_undecided(layout, question.shard, *days, *day, ask));
     std::vector<StreamId> closed;
     for (const Proposal& each : days->decided({}, filter.day_last)) closed.push_back(each.id());
     if (closed == closed_when_read) return lines;
@@ -209,7 +223,7 @@ Result<std::vector<BillLine>> read_shard_bill(const Layout& layout, const Questi
     closed_when_read = std::move(closed);
     lines = ShardReader(layout, question, *days, ask, whole != nullptr ? *whole : own_whole).read();
     if (!lines) return lines;
-    days = read_closed_days(layout, question.shard, ask);
+    days = read_after_fence(layout, question, ask);
   }
   return fail(days.error());
 }

@@ -11,6 +11,8 @@ class WholeStatements;
 
 Result<ClosedDays> read_closed_days(const Layout& layout, Shard shard, const AskSite& ask);
 
+inline constexpr Duration kFenceLasts = 10s;  // if a day is fenced for longer, its closer has likely stopped
+
 Error being_closed(Day day);
 Error closed_in_part(Day day, const std::string& loss);  // in its place, after that loss
 

@@ -1,5 +1,7 @@
 #include "ledger/query/sections.h"
 
+#include "ledger/query/copying.h"
+#include "ledger/query/day_copies.h"
 #include "ledger/query/found_stamps.h"
 #include "ledger/query/late_entries.h"
 #include "ledger/query/losses.h"
@@ -41,8 +43,9 @@ std::vector<Row> rows_of(Shard shard, const LateEntriesByCar& late, const Unsett
 
 class ShardCopier {
  public:
-  ShardCopier(const Layout& layout, Question question, const AskSite& ask, const RowSink& take)
-      : layout_(layout), question_(std::move(question)), ask_(ask), take_(take) {}
+  ShardCopier(const Layout& layout, Question question, const AskSite& ask, const RowSink& take,
+              BackupPlace* place)
+      : layout_(layout), question_(std::move(question)), ask_(ask), take_(take), place_(place) {}
 
   // In this order, an entry that is dropped meanwhile is in a statement that is read, with its ballot.
   Result<> run() {
@@ -56,11 +59,8 @@ class ShardCopier {
     std::erase_if(ballots_, [&](const Row& row) {
       return day_of_ballot(row) < filter.day_first || day_of_ballot(row) > filter.day_last;
     });
-    read = read.and_then(
-                   [&] { return check_statements(layout_, shard(), ClosedDays(ballots_).decided(), ask_); })
-               .and_then([&] { return take_(ballots_); });
-    for (const Section section : {Section::kStatements, Section::kOldDetails, Section::kDetails,
-                                  Section::kOldTallies, Section::kStandings, Section::kLegs})
+    read = read.and_then([&] { return copy_statements(); });
+    for (const Section section : {Section::kOldTallies, Section::kStandings})
       read = read.and_then([&] { return copy(section); });
     return read.and_then([&] { return copy_found_stamps(); })
         .and_then([&] { return read_losses(layout_, shard(), ask_); })
@@ -75,7 +75,41 @@ class ShardCopier {
   Result<> copy(Section section) const {
     Question question = question_;
     question.filter.section = section;
-    return read_rows(layout_, question, ask_, take_);
+    return copy(question, take_);
+  }
+
+  Result<> copy(const Question& question, const RowSink& take) const {
+    EarlierRows earlier;
+    if (place_ != nullptr)
+      earlier = [&](const RowKey& car_day) { return place_->earlier_rows(branch(car_day, Level::kCar)); };
+    return list_with_digests(layout_, question, ask_).and_then([&](const std::vector<ListedCarDay>& listed) {
+      return copy_rows(layout_, question, listed, ask_, earlier, take);
+    });
+  }
+
+  // Whatever lies between the days that have come as files is copied as rows.
+  Result<> copy_statements() const {
+    const ClosedDays days(ballots_);
+    const Result<std::set<Day>> filed = copy_day_files(layout_, question_, days, ask_, take_, place_);
+    if (!filed) return fail(filed.error());
+    std::vector<Proposal> others = days.decided();
+    std::erase_if(others, [&](const Proposal& each) { return filed->contains(each.day); });
+    Result<> read =
+        check_statements(layout_, shard(), others, ask_).and_then([&] { return take_(ballots_); });
+    Question between = question_;
+    const auto copy_up_to = [&](Day last) {
+      between.filter.day_last = last;
+      for (const Section section : kPackedSections) {
+        between.filter.section = section;
+        if (read && between.filter.day_first <= last) read = copy(between, take_);
+      }
+    };
+    for (const Day day : *filed) {
+      copy_up_to(day - kOneDay);
+      between.filter.day_first = day + kOneDay;
+    }
+    copy_up_to(question_.filter.day_last);
+    return read;
   }
 
   // A statement of an earlier release has none. It was made before now, so it gets those that are here now.
@@ -85,7 +119,7 @@ class ShardCopier {
     question.filter.day_first = std::max<Day>(question.filter.day_first, kFirstPlausibleDay);
     std::vector<Proposal> bare = ClosedDays(ballots_).standing(question.filter.day_first, kLastPlausibleDay);
     std::set<StreamId> found;
-    Result<> read = read_rows(layout_, question, ask_, [&](const std::vector<Row>& rows) {
+    Result<> read = copy(question, [&](const std::vector<Row>& rows) {
       for (const Row& row : rows) found.insert(statement_of_found(row));
       return take_(rows);
     });
@@ -127,6 +161,7 @@ class ShardCopier {
   const Question question_;
   const AskSite& ask_;
   const RowSink& take_;
+  BackupPlace* const place_;
   std::vector<Row> ballots_;
 };
 
@@ -159,7 +194,7 @@ Unsettled stated_unsettled(std::span<const Row> rows, const Filter& filter) {
 }
 
 Result<> read_sections(const Layout& layout, const Filter& filter, const AskSite& ask, const RowSink& take,
-                       size_t threads) {
+                       size_t threads, BackupPlace* place) {
   std::mutex mutex;
   const RowSink take_in_turn = [&](const std::vector<Row>& rows) {
     const std::scoped_lock lock(mutex);
@@ -170,7 +205,7 @@ Result<> read_sections(const Layout& layout, const Filter& filter, const AskSite
     if (Result<> taken = take({lacking_row(shard)}); !taken) return taken;
   }
   return for_each_shard("copying", filter, threads, [&](Shard shard) {
-    return ShardCopier(layout, {layout.fingerprint(), shard, filter}, ask, take_in_turn).run();
+    return ShardCopier(layout, {layout.fingerprint(), shard, filter}, ask, take_in_turn, place).run();
   });
 }
 

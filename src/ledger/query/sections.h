@@ -9,10 +9,22 @@
 
 namespace sidelink::ledger {
 
+// A place that keeps closed days as files, and has an earlier copy of the ledger. Any thread may call it.
+class BackupPlace {
+ public:
+  virtual ~BackupPlace() = default;
+
+  virtual std::vector<Row> earlier_rows(const KeyRange& range) = 0;  // none, if they cannot be read
+  virtual bool had_entries_of(Shard shard, Day day) = 0;
+  virtual Result<std::vector<DayLabel>> files(Shard shard) = 0;  // that it has already, ascending
+  virtual void keep(const DayLabel& label) = 0;                  // one of those belongs to this copy
+  virtual Result<> add(Bytes file) = 0;                          // so does this, which has been checked
+};
+
 // Every row of the filter's days, from that section on, in batches, and then the losses. `take` is called by
-// one thread at a time.
+// one thread at a time. It is not given the rows of files that go to the `place`.
 Result<> read_sections(const Layout& layout, const Filter& filter, const AskSite& ask, const RowSink& take,
-                       size_t threads = 1);
+                       size_t threads = 1, BackupPlace* place = nullptr);
 
 inline bool has_period(const Filter& filter) {
   return filter.day_first != Filter{}.day_first || filter.day_last != Filter{}.day_last;

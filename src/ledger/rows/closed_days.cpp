@@ -99,6 +99,13 @@ const ClosedDays::State& ClosedDays::state(Day day) const {
   return found != days_.end() && found->first == day ? found->second : kOpen;
 }
 
+std::optional<Day> ClosedDays::first_fenced(Day first, Day last) const {
+  for (auto it = first_from(first); it != days_.end() && it->first <= last; ++it) {
+    if (it->second.stage < CloseStage::kDecided) return it->first;
+  }
+  return std::nullopt;
+}
+
 std::optional<Day> ClosedDays::last_closed() const {
   for (auto day = days_.rbegin(); day != days_.rend(); ++day) {
     if (is_plausible(day->first) && day->second.stage >= CloseStage::kDecided) return day->first;

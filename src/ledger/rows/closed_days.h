@@ -90,6 +90,7 @@ class ClosedDays {
   // Another statement may bill some of their bytes.
   std::set<Day> closed_out_of_turn() const;
 
+  std::optional<Day> first_fenced(Day first, Day last) const;  // it has a ballot, and no decision
   size_t closed_count() const { return closed_count_; }
   std::optional<Day> last_closed() const;  // of the plausible days
 

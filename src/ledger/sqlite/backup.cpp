@@ -32,6 +32,8 @@ Result<size_t> fill(const fs::path& path, const std::function<Result<>(const Row
     });
   };
   return read(take).map([&] {
+    for (const DayLabel& label : origin.files ? origin.files() : std::vector<DayLabel>())
+      file.adopt(DayFile(file.files().open(label)), true);
     if (origin.doubt) file.set_doubt(origin.doubt());
     transaction.commit();
     return count;

@@ -12,6 +12,7 @@ namespace sidelink::ledger {
 struct Origin {
   FleetMark fleet{};
   std::function<std::string()> doubt{};  // for doubt_of_backup(). It is asked once all has been read
+  std::function<std::vector<DayLabel>()> files{};  // likewise: those beside the backup that belong to it
 };
 
 // Writes what `read` gives its sink, and says how many rows that was. The file appears only once it is whole,

@@ -46,6 +46,18 @@ class Backup final : public RowSource {
     return on_file(path_, [&] { return Result<std::vector<RowKey>>(file_.days(range)); });
   }
 
+  Result<std::vector<DayLabel>> day_files(Shard shard, Day first, Day last) const override {
+    return on_file(path_,
+                   [&] { return Result<std::vector<DayLabel>>(file_.files().labels(shard, first, last)); });
+  }
+
+  Result<DayFile> day_file(Shard shard, StreamId statement) const override {
+    return on_file(path_, [&]() -> Result<DayFile> {
+      const std::optional<DayLabel> label = file_.files().find(shard, statement);
+      return label ? file_.files().open(*label) : RowSource::day_file(shard, statement);
+    });
+  }
+
   LedgerFile& file() const { return file_; }
 
  private:

@@ -24,32 +24,39 @@ constexpr int kAttemptsOfPatience = 4;  // an attempt that is overtaken may have
 constexpr Duration kPollGapMin = 50ms;
 constexpr std::chrono::days kEmptyDaysMax{31};
 
-// Returns once the days are closed, or the patience is spent.
+// Returns once no ballot for the days is undecided, or the patience is spent.
 Result<> await_rival(const Layout& layout, Shard shard, std::span<const Day> days, const AskSite& ask,
                      Duration patience) {
   const auto end = std::chrono::steady_clock::now() + patience;
   for (auto now = std::chrono::steady_clock::now(); now < end; now = std::chrono::steady_clock::now()) {
     const Result<ClosedDays> known = read_closed_days(layout, shard, ask);
     if (!known) return fail(known.error());
-    if (std::ranges::all_of(days, [&](Day day) { return known->closed(day); })) break;
+    if (!known->first_fenced(days.front(), days.back())) break;
     std::this_thread::sleep_for(kPollGapMin + (std::chrono::steady_clock::now() - now));
   }
   return {};
 }
 
-// A closer that is overtaken would spoil its rival's attempt by trying again. So it lets that one finish, and
-// takes its own attempt as the measure of how long that may need.
+// A closer would spoil a rival's attempt by making its own, or by trying again when it is overtaken. So it
+// lets that one finish, and takes its own attempt as the measure of how long that may need.
 Result<> close_shard(const Layout& layout, Shard shard, std::span<const Day> days, const AskSite& ask,
                      WallTime now) {
   SystemEntropy entropy;
   for (int tries = 0; tries < kTriesMax; ++tries) {
     const auto began = std::chrono::steady_clock::now();
-    const Result<bool> closed = close_days(layout, shard, days, entropy, ask, now);
+    const auto patience = [&] {
+      return kPatienceMin + kAttemptsOfPatience * std::chrono::duration_cast<Duration>(
+                                                      std::chrono::steady_clock::now() - began);
+    };
+    const auto await_an_earlier_one = [&] {
+      return tries > 0 ? Result<>()
+                       : await_rival(layout, shard, days, ask, std::min(patience(), kFenceLasts));
+    };
+    const Result<bool> closed = close_days(layout, shard, days, entropy, ask, now, await_an_earlier_one);
     if (!closed) return fail(closed.error());
     if (*closed) return {};
-    const auto took = std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - began);
-    const Duration patience = (kPatienceMin + kAttemptsOfPatience * took) * (1 << tries);
-    if (Result<> waited = await_rival(layout, shard, days, ask, patience); !waited) return waited;
+    if (Result<> waited = await_rival(layout, shard, days, ask, patience() * (1 << tries)); !waited)
+      return waited;
   }
   return fail("other runs keep closing the same days; let one of them finish");
 }

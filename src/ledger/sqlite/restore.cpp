@@ -1,5 +1,7 @@
 #include "ledger/sqlite/restore.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <numeric>
 
 #include "base/file.h"
@@ -39,14 +41,36 @@ Result<std::vector<Row>> missing_manifests(const Backup& source, Shard shard) {
   });
 }
 
+Result<> restore_files(const Backup& source, Shard shard, LedgerFile& target, Restored& restored) {
+  const Result<std::vector<DayLabel>> labels = source.day_files(shard, {}, kNoDay);
+  if (!labels) return fail(labels.error());
+  for (const DayLabel& label : *labels) {
+    const auto take = [&](Bytes bytes) {
+      mark_day_file(bytes, target.fleet());
+      return DayFile::of(std::move(bytes)).and_then([&](const DayFile& file) {
+        return file.check().map([&] { target.adopt(file); });
+      });
+    };
+    const Result<> taken = source.day_file(shard, label.statement)
+                               .and_then([](const DayFile& file) { return file.read(); })
+                               .and_then(take);
+    if (!taken)
+      return fail("{}: {}", source.file().files().folder().path_of(label).string(), taken.error().message);
+    ++restored.files;
+  }
+  return {};
+}
+
 // In one transaction, so that no day is ever closed here without its statement.
-Result<size_t> restore_shard(const Backup& source, Shard shard, const fs::path& path, LedgerFile& target,
-                             bool foreign, bool may_be_foreign) {
+Result<> restore_shard(const Backup& source, Shard shard, const fs::path& path, LedgerFile& target,
+                       bool foreign, bool may_be_foreign, Restored& restored) {
   const Result<std::vector<Row>> manifests = missing_manifests(source, shard);
   if (!manifests) return fail(manifests.error());
   Transaction transaction(target.database());
   target.merge(*manifests);
-  size_t count = 0;
+  if (Result<> copied = restore_files(source, shard, target, restored); !copied) return copied;
+  const absl::Cleanup show_files = [&] { source.file().files().hidden = false; };
+  source.file().files().hidden = true;
   std::vector<Row> rows;
   Result<> written;
   const auto flush = [&] {
@@ -56,7 +80,7 @@ Result<size_t> restore_shard(const Backup& source, Shard shard, const fs::path& 
         target.merge(rows);
         return Result<>{};
       });
-    count += std::exchange(rows, {}).size();
+    restored.rows += std::exchange(rows, {}).size();
     return written;
   };
   const Result<> scanned = source.scan(std::array{shard_range(shard)}, [&](const Row& row) {
@@ -68,10 +92,7 @@ Result<size_t> restore_shard(const Backup& source, Shard shard, const fs::path& 
     if (!states_what_is_due(row) && !states_what_is_unsettled(row) && !is_stamp(row.key)) rows.push_back(row);
     if (rows.size() == kRowsAtOnce) flush();
   });
-  return scanned.and_then(flush).map([&] {
-    transaction.commit();
-    return count;
-  });
+  return scanned.and_then(flush).map([&] { transaction.commit(); });
 }
 
 // Says whether `work` met no damage.
@@ -225,7 +246,7 @@ ShardSet shards_by_its_own_files(const fs::path& folder, const Membership& membe
 }
 
 // No command takes rows out again, so a disk that they cannot fit on is not filled with them.
-Result<> check_room(const fs::path& backup, const fs::path& folder) {
+Result<> check_room(const fs::path& backup, const Backup& source, const fs::path& folder) {
   const auto size_of = [](const fs::path& file) {
     std::error_code error;
     const uintmax_t size = fs::file_size(file, error);
@@ -233,9 +254,15 @@ Result<> check_room(const fs::path& backup, const fs::path& folder) {
   };
   std::error_code error;
   const uintmax_t free = fs::space(folder, error).available;
-  if (error || size_of(backup) <= free + size_of(Folder::file_in(folder))) return {};
+  uintmax_t needed = size_of(backup);
+  const DayFolder there(Folder::file_in(folder));
+  for (size_t shard = 0; shard < kShards; ++shard) {
+    for (const DayLabel& label : source.day_files(shard, {}, kNoDay).value_or(std::vector<DayLabel>()))
+      needed += size_of(there.path_of(label)) == label.bytes ? 0 : label.bytes;
+  }
+  if (error || needed <= free + size_of(Folder::file_in(folder))) return {};
   return fail("{}: it has {} MB free, and {} has {} MB; make room, or give --own-shards", folder.string(),
-              free / 1'000'000, backup.string(), size_of(backup) / 1'000'000);
+              free / 1'000'000, backup.string(), needed / 1'000'000);
 }
 
 // Without a mark, this is the only sign of another fleet. A day that was closed twice shows it too.
@@ -280,7 +307,7 @@ Result<Restored> restore_backup(const fs::path& backup, const fs::path& folder, 
   const Result<Folder> claimed = Folder::claim(folder);
   if (!claimed) return fail(claimed.error());
   if (const Result<> ours = check_fleet_of(folder, order.fleet); !ours) return fail(ours.error());
-  if (const Result<> room = order.only ? Result<>() : check_room(backup, folder); !room)
+  if (const Result<> room = order.only ? Result<>() : check_room(backup, **source, folder); !room)
     return fail(room.error());
   return on_file(claimed->file(), [&]() -> Result<Restored> {
     const Result<std::optional<fs::path>> aside = replace_if_damaged(*claimed, **source);
@@ -308,10 +335,9 @@ Result<Restored> restore_backup(const fs::path& backup, const fs::path& folder, 
     Progress progress("restoring", shards);
     for (size_t shard = 0; shard < kShards; ++shard) {
       if (!shards[shard]) continue;
-      const Result<size_t> rows = restore_shard(**source, shard, claimed->file(), target, foreign,
-                                                foreign || (order.of_this_fleet && !*mark));
-      if (!rows) return fail(rows.error());
-      restored.rows += *rows;
+      const Result<> done = restore_shard(**source, shard, claimed->file(), target, foreign,
+                                          foreign || (order.of_this_fleet && !*mark), restored);
+      if (!done) return fail(done.error());
       progress.note_shard_done();
     }
     return restored;

@@ -20,6 +20,7 @@ struct RestoreOrder {
 
 struct Restored {
   size_t rows = 0;
+  size_t files = 0;  // of closed days, whose rows are not counted
   size_t shards = 0;
   // The folder's own file, if that was damaged. What could be read of it is merged too.
   std::optional<std::filesystem::path> set_aside;
