@@ -79,6 +79,22 @@ TEST_F(EmptiedHome, VotesOnceItHasTheOpenDaysButAnswersNothingAndIsNotReady) {
   EXPECT_THAT(city_.violations, testing::IsEmpty());
 }
 
+TEST_F(EmptiedHome, FetchesALongOpenDayInBulk) {
+  city_.entries_in_bulk = true;
+  std::vector<LedgerEntry> entries;
+  for (uint32_t car = 0; entries.size() < 30'000; ++car) {
+    for (uint64_t stream = 1; stream <= 100 && shard_of(CarId{car}) == kShard; ++stream)
+      entries.push_back(count(4, Side::kCar, car, stream, stream, CarId{car}));
+  }
+  for (auto& [id, node] : city_.nodes) ASSERT_TRUE(node.store->save_copied(to_rows(entries)));
+  city_.run_for(30s);
+  empty(4);
+  ASSERT_TRUE(city_.run_until([&] { return city_.all_ready(); }, 10s));
+  EXPECT_LT(status(4).counters.rows_copied, 5000);
+  const auto& disk = city_.nodes.at(site(4)).disk.totals;
+  for (const Row& row : to_rows(entries)) ASSERT_TRUE(disk.contains(row.key) && disk.at(row.key) == row);
+}
+
 TEST_F(EmptiedHome, DoesNotVoteWithoutAMajorityOfTheOthers) {
   city_.errand_time = 1min;
   city_.stop(site(2));

@@ -78,7 +78,8 @@ class ModelCity {
   unsigned loss_percent = 0;
   unsigned duplicate_percent = 0;
   Duration jitter = 200us;
-  Duration errand_time = 20ms;  // each relay runs one after another
+  Duration errand_time = 20ms;   // each relay runs one after another
+  bool entries_in_bulk = false;  // otherwise such errands fail at once, and the entries come as datagrams
   std::map<RowKey, Row> submitted;
   std::map<RowKey, Row> acknowledged;
   std::vector<std::string> violations;

@@ -8,9 +8,12 @@ namespace {
 
 class OvertakenClose : public testing::Test {
  protected:
-  // The rival prepares just after this close has. It decides once the shard has had that many more questions.
-  void close_with_rival(int questions) {
+  // The rival prepares just after this close has, or before it begins. It decides once the shard has had that
+  // many more questions.
+  void close_with_rival(int questions, bool first = false) {
     ASSERT_TRUE(city_.run_until([&] { return city_.all_ready(); }, 10s));
+    overtaken_ = first;
+    if (first) write_rivals(CloseStage::kPrepared, 0);
     std::mutex mutex;
     AskSite ask = [&](SiteId home, const Question& question) {
       const std::scoped_lock lock(mutex);
@@ -49,6 +52,11 @@ TEST_F(OvertakenClose, LetsItsRivalFinish) {
 TEST_F(OvertakenClose, TakesOverFromARivalThatHasStopped) {
   close_with_rival(1000);
   EXPECT_GT(state().statement, kRival);
+}
+
+TEST_F(OvertakenClose, DoesNotOutbidARivalThatBeganFirst) {
+  close_with_rival(8, true);
+  EXPECT_EQ(state().highest, kRival);
 }
 
 }  // namespace

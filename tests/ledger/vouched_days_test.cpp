@@ -384,11 +384,13 @@ TEST_F(KnownBugOfLoneRelays, ABillThatOverlapsACloseLeavesItsDaySure) {
   ASSERT_FALSE(doubts_the_day());
   StampsSeen seen = StampsSeen::load(folder / "ours").value();
   const StampsSeen::Look look = seen.look(layout, kShard, city.ask()).value();
+  bool fenced = false;
   bool billed = false;
   const AskSite ask = [&](SiteId home, const Question& question) {
     const bool reads_entries =
         question.want == Question::Want::kDigests && question.filter.section == Section::kEntries;
-    if (reads_entries && !std::exchange(billed, true)) {
+    fenced |= question.writes();
+    if (fenced && reads_entries && !std::exchange(billed, true)) {
       EXPECT_TRUE(seen.note(layout, look, city.ask()) && seen.save());
     }
     return city.ask()(home, question);

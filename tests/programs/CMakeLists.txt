@@ -25,7 +25,7 @@ target_link_libraries(seed_backup PRIVATE sidelink_ledger_sqlite)
 
 # These assert no time and count no late frames, so they share their cores. Any other has four to itself.
 set(untimed
-  accepted_loss alert_rules apply apply_verdicts bills changes city_table closing console disasters doubts
+  accepted_loss alert_rules apply apply_verdicts backup_folder bills changes city_table closing console disasters doubts
   drawn_procedures fence
   fence_names_and_http few_descriptors fleet_settings following http key_procedures ledger ledger_procedures lost_disks
   metros older_folders outsiders readers refounding relay_stops replicas resets rotation shorter_renewal

@@ -1,5 +1,6 @@
 #include "ledger/replica/errand.h"
 
+#include "ledger/query/copying.h"
 #include "ledger/query/transfer.h"
 
 namespace sidelink::ledger {
@@ -7,10 +8,35 @@ namespace {
 
 constexpr uint64_t kBytesAtOnce = 8 << 20;
 
-}  // namespace
+using Note = std::function<void(size_t bytes)>;
 
-Result<> run_errand(const Errand& errand, Store& store, const AskSite& ask,
-                    const std::function<void(size_t bytes)>& note) {
+Result<> fetch_entries(const Errand& errand, Store& store, const AskSite& ask, const Note& note) {
+  Question question = addressed(
+      errand.entries_in.value(),
+      {.shard = errand.shard, .filter = {errand.first, errand.last}, .want = Question::Want::kCars});
+  const Result<Answer> listed = ask(errand.source, question);
+  if (!listed) return fail(listed.error());
+  question.want = Question::Want::kLegs;
+  for (const auto *next = listed->car_days.data(), *end = next + listed->car_days.size(); next != end;) {
+    for (question.car_days.clear(); next != end && question.car_days.size() < kCarDaysMax; ++next)
+      question.car_days.push_back(next->summary.key);
+    const Result<Answer> answer = ask(errand.source, question);
+    if (!answer) return fail(answer.error());
+    std::vector<Row> rows;
+    size_t bytes = 0;
+    for (size_t i = 0; i < answer->contents.size() && i < answer->car_days.size(); ++i) {
+      std::ranges::move(legs_in(*answer, i), std::back_inserter(rows));
+      bytes += answer->contents[i].size();
+    }
+    std::erase_if(rows, [&](const Row& row) { return row.key.shard() != errand.shard; });
+    if (!std::ranges::is_sorted(rows, std::less{}, &Row::key)) return fail("its answer is malformed");
+    if (Result<> saved = store.save_copied(std::move(rows)); !saved) return saved;
+    note(bytes);
+  }
+  return {};
+}
+
+Result<> fetch_files(const Errand& errand, Store& store, const AskSite& ask, const Note& note) {
   const Result<Answer> theirs =
       ask(errand.source,
           {.shard = errand.shard, .filter = {errand.first, errand.last}, .want = Question::Want::kHave});
@@ -26,10 +52,16 @@ Result<> run_errand(const Errand& errand, Store& store, const AskSite& ask,
   const FileSink save = [&](StreamId /*statement*/, Bytes file) -> Result<bool> {
     const size_t bytes = file.size();
     if (Result<> saved = store.save_day(std::move(file)); !saved) return fail(saved.error());
-    if (note) note(bytes);
+    note(bytes);
     return true;
   };
   return get_files(errand.source, errand.shard, lacking, ask, save, kBytesAtOnce);
+}
+
+}  // namespace
+
+Result<> run_errand(const Errand& errand, Store& store, const AskSite& ask, const Note& note) {
+  return errand.entries_in ? fetch_entries(errand, store, ask, note) : fetch_files(errand, store, ask, note);
 }
 
 }  // namespace sidelink::ledger

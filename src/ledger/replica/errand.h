@@ -10,13 +10,14 @@ struct Errand {
   uint64_t id = 0;
   Shard shard = 0;
   SiteId source{};
-  Day first{};  // the closed days
+  Day first{};
   Day last{};
+  std::optional<Epoch> entries_in{};  // if given, it is for those days' entries, and not for their files
 };
 
-// It blocks, on any thread, and takes the newest days first. `note` is told each file's size once it is
-// saved.
-Result<> run_errand(const Errand& errand, Store& store, const AskSite& ask,
-                    const std::function<void(size_t bytes)>& note = {});
+// It blocks, on any thread, and takes the newest days first. `note` is told of bytes once they are saved.
+Result<> run_errand(
+    const Errand& errand, Store& store, const AskSite& ask,
+    const std::function<void(size_t bytes)>& note = [](size_t) {});
 
 }  // namespace sidelink::ledger

@@ -234,10 +234,30 @@ void Puller::end_request(uint64_t id) {
   finish_one(step.pull);
 }
 
+bool Puller::sends_errands(const Pull& pull) const {
+  return context_.errand_driver && pull.options.history != Options::History::kAsRows;
+}
+
+void Puller::fetch_entries_first(const Step& step) {
+  Pull& pull = pulls_.at(step.pull);
+  ++pull.unfinished;
+  const RowKey& key = step.range.first;
+  context_.send_errand(
+      {0, key.shard(), pull.result.source, key.day(), key.day(), context_.layout.epoch(key.shard())},
+      [this, step] {
+        if (!pulls_.contains(step.pull)) return;
+        add_step(step);
+        finish_one(step.pull);
+      });
+}
+
 // One range comes a reply at a time. So the rest of a long day is listed by cars, which come side by side.
 void Puller::go_on_after(const Step& step, const Page& page) {
   const std::optional<RowKey> rest = key_after(page, step.level);
   if (!rest || step.range.last < *rest) return;
+  if (step.whole_day && rest->section() == Section::kEntries && sends_errands(pulls_.at(step.pull)))
+    return fetch_entries_first(
+        {step.pull, {branch(*rest, Level::kCar).first, step.range.last}, Level::kCar, kPiecesOfCars});
   const bool is_run = step.level == Level::kEntry && step.pieces > kPiecesOfCars &&
                       step.range.first.word_at(0) != step.range.last.word_at(0);
   const auto pieces =
@@ -295,8 +315,7 @@ bool Puller::is_wanted(const Step& step, const Summary& summary, const Page& the
 
 bool Puller::leaves_out(const Step& step, const RowKey& missing) {
   Pull& pull = pulls_.at(step.pull);
-  if (step.level != Level::kDay || !is_packed(missing.section()) || pull.second_walk ||
-      pull.options.history == Options::History::kAsRows || !context_.errand_driver)
+  if (step.level != Level::kDay || !is_packed(missing.section()) || pull.second_walk || !sends_errands(pull))
     return false;
   const Day day = missing.day();
   if (!pull.errand) pull.errand = {0, missing.shard(), pull.result.source, day, day};

@@ -9,7 +9,7 @@
 // walk, which began once they had been read.
 //
 // The first walk may leave out closed days that are missing here. An errand then fetches their files before
-// the second.
+// the second. The entries of a long day that is missing come by an errand too, before its cars are compared.
 #pragma once
 
 #include <map>
@@ -96,6 +96,8 @@ class Puller {
   void send(uint64_t id, Request& request);
   void check_requests();
   void end_request(uint64_t id);
+  bool sends_errands(const Pull& pull) const;
+  void fetch_entries_first(const Step& step);
   void go_on_after(const Step& step, const Page& page);
   void run_job(uint64_t pull, StoreJob job, std::function<void(const Page&)> next);
   void store(uint64_t pull, std::vector<Row> rows);

@@ -105,6 +105,7 @@ class Store : public RowSource {
   // Merges rows and syncs them, apart from the order of jobs. It blocks, and it is for queries: any thread
   // may call it.
   virtual Result<> save(std::vector<Row> rows) = 0;
+  virtual Result<> save_copied(std::vector<Row> rows) { return save(std::move(rows)); }  // as a job of kCopy
   // The same for the rows of a day's file, which it checks first.
   virtual Result<> save_day(Bytes file);
 

@@ -42,8 +42,10 @@ http::Response refuse(int status, const std::string& reason) { return {status, r
 Result<Question> question_from(const wire::Credential& asker, std::string_view body) {
   Result<Question> question = decode_question(body);
   if (!question || asker.role == wire::Role::kOperator) return question;
-  if (asker.role == wire::Role::kRelay && (!question->is_about_files() || question->writes()))
-    return fail("another relay may only fetch files");
+  using enum Question::Want;
+  if (asker.role == wire::Role::kRelay &&
+      std::ranges::count(std::array{kHave, kGet, kCars, kLegs}, question->want) == 0)
+    return fail("another relay may only fetch what a home needs");
   if (!is_open_to_reader(asker.id, *question)) return fail("{}", kOnlyReads);
   return question;
 }

@@ -1,6 +1,6 @@
 // What a relay serves to operators: ledger questions, its status and the write-off of a site, over TLS on
 // threads of its own. Only a holder of an operator's or a reader's credential gets in. Other relays may only
-// deliver, and fetch files.
+// deliver, and run errands.
 #pragma once
 
 #include <memory>

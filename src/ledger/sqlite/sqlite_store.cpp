@@ -58,6 +58,9 @@ class SqliteStore final : public Store {
   std::optional<StoreOutcome> poll(Instant now) override;
   Instant next_wakeup() const override { return outcomes_waiting_ > 0 ? kLongAgo : kNever; }
   Result<> save(std::vector<Row> rows) override;
+  Result<> save_copied(std::vector<Row> rows) override {
+    return save({.kind = StoreJob::Kind::kCopy, .rows = std::move(rows)});
+  }
   Result<> save_day(Bytes file) override {
     return timely().and_then([&] { return filer_.value().save(std::move(file)); });
   }

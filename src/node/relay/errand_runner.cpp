@@ -4,7 +4,6 @@
 
 #include "base/background.h"
 #include "base/quota.h"
-#include "ledger/service/query_client.h"
 
 namespace sidelink::node {
 namespace {
@@ -36,6 +35,7 @@ void ErrandRunner::work(const std::stop_token& stop) {
   const auto next = [&] {
     return std::ranges::find_if(jobs_, [&](const Job& job) { return !under_way_[job.errand.shard]; });
   };
+  std::map<SiteId, Line> lines;
   std::unique_lock lock(mutex_);
   while (changed_.wait(lock, stop, [&] { return next() != jobs_.end(); }) && !stop.stop_requested()) {
     const auto found = next();
@@ -43,28 +43,35 @@ void ErrandRunner::work(const std::stop_token& stop) {
     jobs_.erase(found);
     under_way_.set(job.errand.shard);
     lock.unlock();
-    run(job, stop);
+    run(job, lines[job.errand.source], stop);
     done_(job.errand.id);
     lock.lock();
+    if (jobs_.empty()) lines.clear();
     under_way_.reset(job.errand.shard);
   }
 }
 
-void ErrandRunner::run(const Job& job, const std::stop_token& stop) {
+void ErrandRunner::run(const Job& job, Line& line, const std::stop_token& stop) {
   const wire::Site* source = job.city->find_relay(job.errand.source);
   if (source == nullptr) return;
-  const ledger::QueryClient client({.sites = {*source}, .trust = job.city->trust}, job.identity, kSilenceMax);
+  const ledger::AskSite ask = [&](SiteId site, const ledger::Question& question) {
+    return stop.stop_requested() ? fail("this relay is stopping") : line.ask(site, question);
+  };
   for (int fruitless = 1;; ++fruitless, std::this_thread::sleep_for(kRetryAfter)) {
-    const ledger::AskSite ask = [&stop, ask = client.ask()](SiteId site, const ledger::Question& question) {
-      return stop.stop_requested() ? fail("this relay is stopping") : ask(site, question);
-    };
+    if (std::exchange(line.city, job.city) != job.city) {
+      line.ask = nullptr;
+      line.client = std::make_unique<ledger::QueryClient>(
+          wire::City{.sites = {*source}, .trust = job.city->trust}, job.identity, kSilenceMax);
+      line.ask = line.client->ask();
+    }
     const Result<> done = run_errand(job.errand, store_, ask, [&](size_t bytes) {
       bytes_ += bytes;
       fruitless = 0;
     });
     if (done || stop.stop_requested()) return;
+    line.city.reset();
     if (fruitless < kFruitlessTriesMax) continue;
-    return spdlog::warn("closed days of shard {} will come slowly, since site {} gives no files: {}",
+    return spdlog::warn("shard {} will come slowly, since site {} gives nothing in bulk: {}",
                         job.errand.shard, raw(job.errand.source), done.error().message);
   }
 }

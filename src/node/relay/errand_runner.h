@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "ledger/replica/errand.h"
+#include "ledger/service/query_client.h"
 #include "node/service/member_config.h"
 
 namespace sidelink::node {
@@ -27,8 +28,15 @@ class ErrandRunner {
     wire::Identity identity;
   };
 
+  // One thread's connection to one relay, kept for the next errand.
+  struct Line {
+    std::shared_ptr<const wire::City> city;
+    std::unique_ptr<ledger::QueryClient> client;
+    ledger::AskSite ask;
+  };
+
   void work(const std::stop_token& stop);
-  void run(const Job& job, const std::stop_token& stop);
+  void run(const Job& job, Line& line, const std::stop_token& stop);
 
   ledger::Store& store_;
   const std::function<void(uint64_t)> done_;
