@@ -18,6 +18,8 @@ struct Options {
   uint32_t cars = 4000;
   size_t shards = kShards;
   int closed_days = 0;
+  int open_days = 1;
+  int days_ago = 0;
   double streams = 30;
 };
 
@@ -65,12 +67,12 @@ std::vector<Row> entries_of(CarId car, Day day, double streams_mean) {
   return rows;
 }
 
-// The last day is today, and is open.
 Result<> write_shard(Shard shard, std::span<const CarId> cars, const Options& options, const RowSink& take,
                      uint64_t& billed) {
   const Day today = std::chrono::floor<std::chrono::days>(std::chrono::system_clock::now());
   uint64_t basis = 1;
-  for (int age = options.closed_days; age >= 0; --age) {
+  const int last_closed = options.days_ago + options.open_days;
+  for (int age = last_closed + options.closed_days - 1; age >= options.days_ago; --age) {
     const Day day = today - age * kOneDay;
     const Ballot ballot = kFirstKeepingBallot + (Ballot{1} << 32) + mix(age) % 1'000'000'007;
     Manifest manifest{.made = WallTime{day + kOneDay}, .basis = basis};
@@ -79,11 +81,12 @@ Result<> write_shard(Shard shard, std::span<const CarId> cars, const Options& op
       std::vector<Row> own = entries_of(car, day, options.streams);
       if (own.empty()) continue;
       billed += lines_of(own, {false, false, false, false}).at(0).billed.total();
-      if (age > 0) own = pack(car, statement_id(day, ballot), own);
+      if (age >= last_closed) own = pack(car, statement_id(day, ballot), own);
       for (const Row& row : own) manifest.weight += row.key.section() == Section::kLegs ? 0 : weight_of(row);
       std::ranges::move(own, std::back_inserter(rows));
     }
-    if (age > 0) rows.push_back(ballot_row(shard, ballot, CloseStage::kArchived, {day, ballot, manifest}));
+    if (age >= last_closed)
+      rows.push_back(ballot_row(shard, ballot, CloseStage::kArchived, {day, ballot, manifest}));
     basis += mix(raw(statement_id(day, ballot)));
     normalize(rows);
     if (Result<> taken = take(rows); !taken) return taken;
@@ -109,11 +112,13 @@ Result<> write_all(const Options& options, const RowSink& take) {
 
 int main(int argc, char** argv) {
   sidelink::bench::Options options;
-  CLI::App app("Writes a backup of an uneven fleet, whose last day is today.");
+  CLI::App app("Writes a backup of an uneven fleet.");
   app.add_option("file", options.file)->required();
   app.add_option("--cars", options.cars, "In the fleet, numbered from 1");
   app.add_option("--shards", options.shards, "Only the cars of this many shards have bytes");
-  app.add_option("--closed-days", options.closed_days, "Before today");
+  app.add_option("--closed-days", options.closed_days, "Before the open ones");
+  app.add_option("--open-days", options.open_days);
+  app.add_option("--days-ago", options.days_ago, "Of the last day");
   app.add_option("--streams", options.streams, "Of a car in a day, on average. 30 make 200 entries");
   CLI11_PARSE(app, argc, argv);
   const auto written = sidelink::ledger::write_backup(

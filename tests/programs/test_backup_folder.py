@@ -56,8 +56,8 @@ class BackupFolderTest(FleetTest):
             for pattern in ("/days/*/*.day", "/days/*/*.day", "/backup-*.db")])
         self.assertEqual(self.sidelink(*bill, "--backup", "backups"), statement)
 
-        self.restart([0, 1, 2], [["ledger", "restore", "backups", f"--site={site}", f"--data=data/relay-{site}"]
-                                 for site in range(3)])
+        self.restart([0, 1, 2], [["ledger", "restore", "backups", f"--site={i}", f"--data=data/relay-{i}"]
+                                 for i in range(3)])
         self.assertEqual(self.sidelink(*bill), statement)
         self.restart([0], [])
         files = list((self.folder / "data/relay-0/days").glob("*/*.day"))
