@@ -11,6 +11,7 @@ Run it under `unshare --net`, after `make benchmarks`. `s3` needs `weed` and `rc
 import argparse
 import csv
 import datetime
+import json
 import os
 import shutil
 import socket
@@ -28,7 +29,8 @@ from far_fleet import FarFleet
 
 BUILD = Path(__file__).resolve().parents[2] / "build/release"
 PATIENCE_S = 800
-S3 = {"TYPE": "s3", "PROVIDER": "SeaweedFS", "ENDPOINT": "http://127.0.0.1:8333"}
+S3 = {"TYPE": "s3", "PROVIDER": "SeaweedFS", "ENDPOINT": "http://127.0.0.1:8333", "ACCESS_KEY_ID": "bench",
+      "SECRET_ACCESS_KEY": "bench"}
 
 
 def wait_for(done: Callable[[], object]) -> float:
@@ -159,10 +161,15 @@ class Run:
         folder = self.fleet.folder
         os.environ.update({f"RCLONE_CONFIG_S3_{key}": value for key, value in S3.items()})
         (folder / "weed").mkdir()
-        with subprocess.Popen(["weed", "server", "-s3", "-dir=weed", "-ip=127.0.0.1", "-ip.bind=127.0.0.1"],
+        (folder / "s3.json").write_text(json.dumps({"identities": [{
+            "name": "bench", "credentials": [{"accessKey": "bench", "secretKey": "bench"}],
+            "actions": ["Admin", "Read", "Write", "List"]}]}))
+        with subprocess.Popen(["weed", "-logdir=weed", "server", "-s3", "-s3.config=s3.json", "-dir=weed",
+                               "-ip=127.0.0.1", "-ip.bind=127.0.0.1"],
                               cwd=folder, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as server:
             try:
-                wait_for(lambda: subprocess.call(["rclone", "-q", "mkdir", "s3:fleet"]) == 0)
+                wait_for(lambda: not subprocess.call(["rclone", "mkdir", "s3:fleet"],
+                                                     stderr=subprocess.DEVNULL))
                 statement = self.ledger("--by=car,day,site", "--format=csv")
                 for _ in range(2):
                     self.timed("backup with upload", "backup", "backups/", "--upload", "s3:fleet/backups")

@@ -135,7 +135,7 @@ Result<int> with_bill(const LedgerOptions& options, const Grouping& grouping, co
   Lacking lacking;
   if (!filter->car || filter->left_out[shard_of(*filter->car)])
     lacking.add(filter->left_out, "too few of their homes answered when the backup was made");
-  return open_backup(options.backup).and_then([&](const AskSite& ask) {
+  return open_backup(options.backup, *filter).and_then([&](const AskSite& ask) {
     return doubt_of_backup(options.backup).and_then([&](const std::string& doubt) {
       return read_and_use(
           {.layout = lone_layout(), .ask = ask, .is_file = true, .doubt = doubt, .lacking = lacking}, *filter,

@@ -1,6 +1,7 @@
 // What a close reads behind its fence, and what a bill does that meets one.
 #include "ledger/closing_city.h"
 #include "ledger/rows/legs.h"
+#include "ledger/whole_reads.h"
 
 namespace sidelink::ledger {
 namespace {
@@ -67,6 +68,14 @@ TEST_F(Fence, PackedEntriesThatTheirDigestDoesNotProveAreReadAgain) {
   };
   ASSERT_TRUE(close_through(ask).value());
   EXPECT_EQ(bill().billed.up, 400);
+}
+
+TEST_F(Fence, ADayThatSomeShardsLackMayBeOneOfARunningCloseOnlyUntilItHasAnArchive) {
+  const WallTime began{day(2)};
+  ASSERT_TRUE(close_days(layout_, kShard, std::array{day(0)}, city_.entropy, city_.ask(), began).value());
+  EXPECT_EQ(read_doubts(layout_, {}, city_.ask()).value().closing_since, began);
+  ASSERT_TRUE(mark_archived(layout_, kShard, std::array{day(0)}, city_.ask()));
+  EXPECT_EQ(read_doubts(layout_, {}, city_.ask()).value().closing_since, WallTime{});
 }
 
 TEST_F(Fence, IsWaitedOutByABillOverTheNetwork) {

@@ -43,7 +43,7 @@ Result<> ModelCity::start(SiteId id) {
     node.replica->set_heal_after(heal_after);
     node.errands = std::make_unique<decltype(node.errands)::element_type>();
     node.replica->send_errands_to([this, &due = *node.errands](const Errand& errand) {
-      if (errand.entries_in && !entries_in_bulk) return void(due.emplace_front(now, errand));
+      if (errand.entries && !entries_in_bulk) return void(due.emplace_front(now, errand));
       due.emplace_back(std::max(now, due.empty() ? now : due.back().first) + errand_time, errand);
     });
     node.replica->set_clock([this](Instant) { return wall; });
@@ -125,7 +125,7 @@ void ModelCity::run_errands(SiteId id) {
   while (!node.errands->empty() && node.errands->front().first <= now) {
     const Errand errand = node.errands->front().second;
     node.errands->pop_front();
-    if (entries_in_bulk || !errand.entries_in)
+    if (entries_in_bulk || !errand.entries)
       std::ignore =
           run_errand(errand, *node.store, ask_over_links, [&](size_t bytes) { bytes_fetched += bytes; });
     node.replica->end_errand(errand.id);

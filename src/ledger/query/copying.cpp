@@ -1,5 +1,7 @@
 #include "ledger/query/copying.h"
 
+#include <ranges>
+
 #include "ledger/query/transfer.h"
 #include "ledger/rows/legs.h"
 
@@ -133,6 +135,13 @@ Result<> copy_rows(const Layout& layout, const Question& question, std::span<con
 }
 
 Result<Answer> show_legs(const RowSource& store, Question question) {
+  if (question.car_days.empty()) {
+    question.want = Question::Want::kCars;
+    Result<Answer> listed = answer_from(store, question);
+    if (!listed || listed->car_days.empty()) return listed;
+    for (const Answer::CarDay& each : listed->car_days | std::views::take(kCarDaysMax))
+      question.car_days.push_back(each.summary.key);
+  }
   question.want = Question::Want::kRows;
   return answer_from(store, question).map([](const Answer& unpacked) {
     Answer answer;

@@ -121,6 +121,7 @@ struct Question {
   std::shared_ptr<const Bytes> content{};
 
   bool writes() const { return want == Want::kWrite || want == Want::kPut; }
+  bool is_for_any_site() const { return want == Want::kHave || want == Want::kGet || want == Want::kLegs; }
   bool is_about_files() const { return want == Want::kHave || want == Want::kGet || want == Want::kPut; }
 };
 

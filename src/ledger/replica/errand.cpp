@@ -11,15 +11,8 @@ constexpr uint64_t kBytesAtOnce = 8 << 20;
 using Note = std::function<void(size_t bytes)>;
 
 Result<> fetch_entries(const Errand& errand, Store& store, const AskSite& ask, const Note& note) {
-  Question question = addressed(
-      errand.entries_in.value(),
-      {.shard = errand.shard, .filter = {errand.first, errand.last}, .want = Question::Want::kCars});
-  const Result<Answer> listed = ask(errand.source, question);
-  if (!listed) return fail(listed.error());
-  question.want = Question::Want::kLegs;
-  for (const auto *next = listed->car_days.data(), *end = next + listed->car_days.size(); next != end;) {
-    for (question.car_days.clear(); next != end && question.car_days.size() < kCarDaysMax; ++next)
-      question.car_days.push_back(next->summary.key);
+  Question question{.shard = errand.shard, .filter = {errand.first, errand.first}, .want = Question::Want::kLegs};
+  for (;;) {
     const Result<Answer> answer = ask(errand.source, question);
     if (!answer) return fail(answer.error());
     std::vector<Row> rows;
@@ -28,12 +21,15 @@ Result<> fetch_entries(const Errand& errand, Store& store, const AskSite& ask, c
       std::ranges::move(legs_in(*answer, i), std::back_inserter(rows));
       bytes += answer->contents[i].size();
     }
-    std::erase_if(rows, [&](const Row& row) { return row.key.shard() != errand.shard; });
-    if (!std::ranges::is_sorted(rows, std::less{}, &Row::key)) return fail("its answer is malformed");
+    if (rows.empty()) return {};
+    const CarId last = to_entry_key(rows.back().key).car;
+    if (!std::ranges::is_sorted(rows, std::less{}, &Row::key) || last < question.filter.car_first)
+      return fail("its answer is malformed");
     if (Result<> saved = store.save_copied(std::move(rows)); !saved) return saved;
     note(bytes);
+    if (answer->contents.size() < kCarDaysMax || last == question.filter.car_last) return {};
+    question.filter.car_first = CarId{raw(last) + 1};
   }
-  return {};
 }
 
 Result<> fetch_files(const Errand& errand, Store& store, const AskSite& ask, const Note& note) {
@@ -61,7 +57,7 @@ Result<> fetch_files(const Errand& errand, Store& store, const AskSite& ask, con
 }  // namespace
 
 Result<> run_errand(const Errand& errand, Store& store, const AskSite& ask, const Note& note) {
-  return errand.entries_in ? fetch_entries(errand, store, ask, note) : fetch_files(errand, store, ask, note);
+  return errand.entries ? fetch_entries(errand, store, ask, note) : fetch_files(errand, store, ask, note);
 }
 
 }  // namespace sidelink::ledger

@@ -12,7 +12,7 @@ struct Errand {
   SiteId source{};
   Day first{};
   Day last{};
-  std::optional<Epoch> entries_in{};  // if given, it is for those days' entries, and not for their files
+  bool entries = false;  // it is for the first day's entries, and not for files
 };
 
 // It blocks, on any thread, and takes the newest days first. `note` is told of bytes once they are saved.

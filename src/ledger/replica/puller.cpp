@@ -243,7 +243,7 @@ void Puller::fetch_entries_first(const Step& step) {
   ++pull.unfinished;
   const RowKey& key = step.range.first;
   context_.send_errand(
-      {0, key.shard(), pull.result.source, key.day(), key.day(), context_.layout.epoch(key.shard())},
+      {0, key.shard(), pull.result.source, key.day(), key.day(), true},
       [this, step] {
         if (!pulls_.contains(step.pull)) return;
         add_step(step);

@@ -443,7 +443,7 @@ Result<Answer> Replica::vouch(const Question& question) const {
 }
 
 Result<Answer> Replica::answer(const Question& question) const {
-  if (question.is_about_files() && !question.writes())
+  if (question.is_for_any_site())
     return store_.timely().and_then([&] { return answer_from(store_, question); });
   Result<Answer> before = vouch(question);
   if (!before || before->referral) return before;

@@ -113,8 +113,7 @@ Result<Question> decode_question(std::string_view body) {
   }
   if (!in.finished() || question.want > Question::Want::kPut || question.car_days.size() > kCarDaysMax)
     return fail("the question is malformed");
-  if ((question.want == Question::Want::kRows || question.want == Question::Want::kLegs) &&
-      question.car_days.empty())
+  if (question.want == Question::Want::kRows && question.car_days.empty())
     return fail("a question for entries must name their cars and days");
   return question;
 }

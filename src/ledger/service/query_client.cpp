@@ -250,7 +250,7 @@ class QueryClient::Session {
   static const char* explain(httplib::Error error, const Lane& lane) {
     if (lane.refusal != nullptr) return lane.refusal;
     if (error == httplib::Error::Read || error == httplib::Error::Write)
-      return "no answer, or this credential was refused,";
+      return kUnanswered;
     return "unreachable";
   }
 

@@ -7,6 +7,9 @@
 
 namespace sidelink::ledger {
 
+// An error begins so if the relay took the connection, and may only be busy.
+inline constexpr const char* kUnanswered = "no answer, or this credential was refused,";
+
 class QueryClient {
  public:
   // It dials each site's `query` address. `timeout` bounds the wait for one relay's answer about one shard.

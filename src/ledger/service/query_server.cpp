@@ -42,9 +42,7 @@ http::Response refuse(int status, const std::string& reason) { return {status, r
 Result<Question> question_from(const wire::Credential& asker, std::string_view body) {
   Result<Question> question = decode_question(body);
   if (!question || asker.role == wire::Role::kOperator) return question;
-  using enum Question::Want;
-  if (asker.role == wire::Role::kRelay &&
-      std::ranges::count(std::array{kHave, kGet, kCars, kLegs}, question->want) == 0)
+  if (asker.role == wire::Role::kRelay && !question->is_for_any_site())
     return fail("another relay may only fetch what a home needs");
   if (!is_open_to_reader(asker.id, *question)) return fail("{}", kOnlyReads);
   return question;

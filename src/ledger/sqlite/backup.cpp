@@ -108,8 +108,8 @@ Result<size_t> write_backup(const fs::path& path, const std::function<Result<>(c
   return count.and_then([&](size_t rows) { return sync_folder(folder_of(path)).map([&] { return rows; }); });
 }
 
-Result<AskSite> open_backup(const fs::path& backup) {
-  Result<std::unique_ptr<Backup>> opened = Backup::open(backup);
+Result<AskSite> open_backup(const fs::path& backup, const Filter& filter) {
+  Result<std::unique_ptr<Backup>> opened = Backup::open(backup, filter);
   if (!opened) return fail(opened.error());
   const std::shared_ptr<const Backup> source = std::move(*opened);
   return ignoring_undecided(

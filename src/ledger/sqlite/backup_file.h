@@ -1,6 +1,7 @@
 // What reading a backup and restoring it share.
 #pragma once
 
+#include "ledger/query/query.h"
 #include "ledger/sqlite/ledger_file.h"
 
 namespace sidelink::ledger {
@@ -15,20 +16,22 @@ auto on_file(const std::filesystem::path& path, Work work) -> decltype(work()) {
   }
 }
 
-inline void scrub_all(LedgerFile& file) {
+// Of the days' files, it checks only those that the filter's bill rests on.
+inline void scrub_all(LedgerFile& file, const Filter& filter = {}) {
   for (std::optional<RowKey> next = RowKey{}; next;) next = file.scrub(*next, SIZE_MAX);
   for (size_t shard = 0; shard < kShards; ++shard) {
-    for (const DayLabel& label : file.files().labels(shard)) file.files().check(label);
+    if (filter.left_out[shard] || (filter.car && shard_of(*filter.car) != shard)) continue;
+    for (const DayLabel& label : file.files().labels(shard, filter.day_first, filter.day_last)) file.files().check(label);
   }
 }
 
 class Backup final : public RowSource {
  public:
   // Reads it all once: a backup that has lost entries must not pass for a smaller bill.
-  static Result<std::unique_ptr<Backup>> open(const std::filesystem::path& path) {
+  static Result<std::unique_ptr<Backup>> open(const std::filesystem::path& path, const Filter& filter) {
     return on_file(path, [&]() -> Result<std::unique_ptr<Backup>> {
       auto backup = std::make_unique<Backup>(path);
-      scrub_all(backup->file_);
+      scrub_all(backup->file_, filter);
       return backup;
     });
   }

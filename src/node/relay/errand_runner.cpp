@@ -11,8 +11,8 @@ namespace {
 // Each has a connection, which is idle for a round trip and a sync between two answers.
 constexpr size_t kThreadsMax = 6;
 constexpr int kNiceness = 10;
-constexpr int kFruitlessTriesMax = 2;
-constexpr Duration kRetryAfter = 500ms;
+constexpr int kFruitlessTriesMax = 4;
+constexpr Duration kRetryAfter = 200ms;
 constexpr Duration kSilenceMax = 3s;  // of the source. It also bounds the wait of a relay that stops
 
 }  // namespace
@@ -69,8 +69,9 @@ void ErrandRunner::run(const Job& job, Line& line, const std::stop_token& stop) 
       fruitless = 0;
     });
     if (done || stop.stop_requested()) return;
-    line.city.reset();
-    if (fruitless < kFruitlessTriesMax) continue;
+    const bool may_pass = fruitless == 0 || done.error().message.starts_with(ledger::kUnanswered);
+    if (may_pass) line.city.reset();  // or the line would only repeat its failure for a while
+    if (may_pass && fruitless < kFruitlessTriesMax) continue;
     return spdlog::warn("shard {} will come slowly, since site {} gives nothing in bulk: {}",
                         job.errand.shard, raw(job.errand.source), done.error().message);
   }
