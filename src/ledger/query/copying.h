@@ -24,8 +24,9 @@ Result<> copy_rows(const Layout& layout, const Question& question, std::span<con
                    const AskSite& ask, const EarlierRows& earlier, const RowSink& take,
                    std::vector<Row>* unheld = nullptr);
 
-// The answer to Question::Want::kLegs is that to kRows, with each car's day packed into one of `contents`. If it
-// names none, it is for the filter's first kCarDaysMax. Any site gives it, in any state, so it proves nothing.
+// The answer to Question::Want::kLegs is that to kRows, with each car's day packed into one of `contents`. If
+// it names none, it is for the filter's first kCarDaysMax. Any site gives it, in any state, so it proves
+// nothing.
 Result<Answer> show_legs(const RowSource& store, Question question);
 std::vector<Row> legs_in(const Answer& answer, size_t index);
 

@@ -11,7 +11,8 @@ constexpr uint64_t kBytesAtOnce = 8 << 20;
 using Note = std::function<void(size_t bytes)>;
 
 Result<> fetch_entries(const Errand& errand, Store& store, const AskSite& ask, const Note& note) {
-  Question question{.shard = errand.shard, .filter = {errand.first, errand.first}, .want = Question::Want::kLegs};
+  Question question{
+      .shard = errand.shard, .filter = {errand.first, errand.first}, .want = Question::Want::kLegs};
   for (;;) {
     const Result<Answer> answer = ask(errand.source, question);
     if (!answer) return fail(answer.error());

@@ -242,13 +242,11 @@ void Puller::fetch_entries_first(const Step& step) {
   Pull& pull = pulls_.at(step.pull);
   ++pull.unfinished;
   const RowKey& key = step.range.first;
-  context_.send_errand(
-      {0, key.shard(), pull.result.source, key.day(), key.day(), true},
-      [this, step] {
-        if (!pulls_.contains(step.pull)) return;
-        add_step(step);
-        finish_one(step.pull);
-      });
+  context_.send_errand({0, key.shard(), pull.result.source, key.day(), key.day(), true}, [this, step] {
+    if (!pulls_.contains(step.pull)) return;
+    add_step(step);
+    finish_one(step.pull);
+  });
 }
 
 // One range comes a reply at a time. So the rest of a long day is listed by cars, which come side by side.

@@ -249,8 +249,7 @@ class QueryClient::Session {
 
   static const char* explain(httplib::Error error, const Lane& lane) {
     if (lane.refusal != nullptr) return lane.refusal;
-    if (error == httplib::Error::Read || error == httplib::Error::Write)
-      return kUnanswered;
+    if (error == httplib::Error::Read || error == httplib::Error::Write) return kUnanswered;
     return "unreachable";
   }
 

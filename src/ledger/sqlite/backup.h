@@ -21,8 +21,8 @@ Result<size_t> write_backup(const std::filesystem::path& path,
                             const std::function<Result<>(const RowSink&)>& read, const Filter& filter = {},
                             const Origin& origin = {});
 
-// Checks the whole file and the filter's closed days, and gives what answers for it as the one site of lone_layout(), to one thread. A day
-// that was still being closed when the file was made is open in it.
+// Checks the whole file and the filter's closed days, and gives what answers for it as the one site of
+// lone_layout(), to one thread. A day that was still being closed when the file was made is open in it.
 Result<AskSite> open_backup(const std::filesystem::path& backup, const Filter& filter = {});
 // The filter with which to read it. An archive or a period's backup has a bill for that period alone, and a
 // file from before format 5 for the days from its first to its last. It leaves out the shards that the file

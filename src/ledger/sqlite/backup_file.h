@@ -21,7 +21,8 @@ inline void scrub_all(LedgerFile& file, const Filter& filter = {}) {
   for (std::optional<RowKey> next = RowKey{}; next;) next = file.scrub(*next, SIZE_MAX);
   for (size_t shard = 0; shard < kShards; ++shard) {
     if (filter.left_out[shard] || (filter.car && shard_of(*filter.car) != shard)) continue;
-    for (const DayLabel& label : file.files().labels(shard, filter.day_first, filter.day_last)) file.files().check(label);
+    for (const DayLabel& label : file.files().labels(shard, filter.day_first, filter.day_last))
+      file.files().check(label);
   }
 }
 

@@ -290,7 +290,8 @@ std::optional<Day> day_stated_otherwise(LedgerFile& source, LedgerFile& target) 
 
 Result<Restored> restore_backup(const fs::path& backup, const fs::path& folder, const RestoreOrder& order) {
   const SiteId site = order.site;
-  const auto source = Backup::open(backup, {.left_out = ~ShardSet()});  // each file is checked as it is copied
+  const auto source =
+      Backup::open(backup, {.left_out = ~ShardSet()});  // each file is checked as it is copied
   if (!source) return fail(source.error());
   Restored restored;
   const Result<FleetMark> mark = on_file(backup, [&] {
