@@ -48,6 +48,7 @@ TEST_F(Fence, HidesOnlyTheReadingOfCarsThatChangedSinceTheDraft) {
 TEST_F(Fence, AStatementHasWhatAnyOneHomeLacks) {
   const std::vector<MemoryDisk> before = [&] {
     std::vector<MemoryDisk> disks;
+    disks.reserve(city_.nodes.size());
     for (const auto& [id, node] : city_.nodes) disks.push_back(node.disk);
     return disks;
   }();
