@@ -136,11 +136,13 @@ class Run:
         billed = self.bill("the fleet's bill afterwards")
         if not billed or (self.seeded and not before):
             return
-        cars = [(billed.get(car, 0) - before.get(car, 0), up + down, saved_up + saved_down)
-                for each in seen for car, up, down, saved_up, saved_down, _ in each["usage"]]
-        self.expect(all(bill >= saved for bill, _, saved in cars), "a bill lacks acknowledged bytes")
-        self.report(f"of {len(cars)} cars, billed other than they counted",
-                    sum(bill != own for bill, own, _ in cars))
+        cars = [(billed.get(car, 0) - before.get(car, 0), up + down, saved_up + saved_down, holds)
+                for each in seen for car, up, down, saved_up, saved_down, holds in each["usage"]]
+        self.expect(all(bill >= saved for bill, _, saved, _ in cars), "a bill lacks acknowledged bytes")
+        self.expect(all(bill == own or (holds and bill < own) for bill, own, _, holds in cars),
+                    "a bill differs from its car's count, and not by what the car still holds")
+        self.report(f"of {len(cars)} cars, billed less than they counted",
+                    sum(bill < own for bill, own, _, _ in cars))
 
 
 STEPS = {step.__name__: step for step in (Run.steady, Run.bills, Run.away, Run.emptied, Run.heal)}

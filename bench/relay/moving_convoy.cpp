@@ -29,7 +29,8 @@ class MovingConvoy final : public Convoy {
   Instant connect() override { return current_->leg.connect(); }
 
   Instant close() override {
-    closing_ = true;
+    // Attaches that a busy relay has shed are in no count but the car's, so that stay needs its sessions.
+    if (&stays_.back() != current_) return connect_next();
     bool holds = false;
     for (Stay& stay : stays_) holds |= close(stay);
     return holds ? node::system_now() + car::kLastReportGap : kNever;
@@ -124,7 +125,14 @@ class MovingConvoy final : public Convoy {
     const Leg::Party& party = current_->party;
     if (&stays_.back() == current_)
       begin_stay({*this, {}, party.writer, party.day, false, party.frame, party.identities}, current_->leg);
-    stays_.back().leg.connect();
+    connect_next();
+  }
+
+  // A relay forgets a session that is shed before it is proved. The next attach has the count of all that.
+  Instant connect_next() {
+    Leg& leg = stays_.back().leg;
+    if (leg.silence(node::system_now()) > 2 * car::kRoundGap) leg.give_up_sessions();
+    return leg.connect();
   }
 
   void on_datagram(size_t position, ByteView bytes, Instant arrived) override {
@@ -134,9 +142,7 @@ class MovingConvoy final : public Convoy {
     if (stay == stays_.end()) return;
     meter().heard_first_relay(arrived);
     stay->leg.on_datagram(position, datagram, bytes, arrived);
-    if (&*stay != &stays_.back() || &*stay == current_) return;
-    if (closing_ && stay->closed_last == kLongAgo) close(*stay);
-    if (closing_ || !stay->leg.connected()) return;
+    if (&*stay != &stays_.back() || &*stay == current_ || !stay->leg.connected()) return;
     stay->party.frame = current_->party.frame;
     std::swap(stay->party.owed, current_->party.owed);
     close(*std::exchange(current_, &*stay));
@@ -149,7 +155,6 @@ class MovingConvoy final : public Convoy {
   std::list<Stay> stays_;  // those that close, the current one, and any that is to follow it
   Stay* current_ = nullptr;
   Instant move_at_ = kNever;
-  bool closing_ = false;
   std::array<Usage, kConvoyCars> earlier_;  // acknowledged in stays that are gone, or held at the start
   std::array<uint64_t, kConvoyCars> lost_earlier_{};
 };
