@@ -30,7 +30,7 @@ constexpr Duration kEntryGap = 5ms;
 constexpr size_t kAccountsBusy = kPeriodMax / kEntryGap;
 
 // A car stores its totals until they are acknowledged, so a busy relay saves a stream's only this often.
-constexpr Duration kReportGapBusy = 2500ms;
+constexpr Duration kReportGapBusy = 2s;
 
 // Lets a few accounts come due together, so that a busy relay does not wake for each.
 constexpr Duration kRoundSlack = 2ms;

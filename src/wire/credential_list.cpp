@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
+#include <unistd.h>
 
 #include <set>
 #include <thread>
@@ -125,21 +126,28 @@ Result<CredentialList> read_in_parts(const std::filesystem::path& path) {
 }
 
 // A car's line, as to_csv() writes it, is of no use if it has no records, which are in the last column.
-Result<std::string> read_without_cars(const std::filesystem::path& path) {
+Result<std::string> read_without_cars(const std::filesystem::path& path, ListPart part) {
   constexpr size_t kBytesAtOnce = 256 << 10;
   const Result<Descriptor> file = open_to_read(path);
   if (!file) return fail(file.error());
   std::string kept;
   std::string unread;
   bool has_records = false;
+  bool among_cars = false;
   for (Result<bool> more = true; *more;) {
+    std::error_code error;
+    const auto tail = static_cast<off_t>(std::filesystem::file_size(path, error) - kBytesAtOnce);
+    const bool leaps = part == ListPart::kEnds && among_cars && !error &&
+                       lseek(file->get(), 0, SEEK_CUR) < tail && lseek(file->get(), tail, SEEK_SET) == tail;
+    if (leaps) unread.clear();
     more = read_more(*file, path, unread.size() + kBytesAtOnce, unread);
     if (!more) return fail(more.error());
-    std::string_view rest = unread;
+    std::string_view rest = std::string_view(unread).substr(leaps ? unread.find('\n') + 1 : 0);
     for (size_t end = 0; (end = rest.find('\n')) != std::string_view::npos; rest.remove_prefix(end + 1)) {
       const std::string_view line = rest.substr(0, end + 1);
-      if (line.starts_with("car,") && kept.starts_with("role,") && (!has_records || line.ends_with(",\n")))
-        continue;
+      among_cars =
+          line.starts_with("car,") && kept.starts_with("role,") && (!has_records || line.ends_with(",\n"));
+      if (among_cars) continue;
       has_records |= line.find(kRecordsColumn) != std::string_view::npos;
       kept += line;
     }
@@ -189,8 +197,8 @@ Result<CredentialList> load_credential_list(const std::filesystem::path& path) {
   return read_lines(CsvFile::load(path, kColumn)).map(list_of);
 }
 
-Result<CredentialList> load_list_without_cars(const std::filesystem::path& path) {
-  const Result<Lines> lines = read_without_cars(path).and_then(
+Result<CredentialList> load_list_without_cars(const std::filesystem::path& path, ListPart part) {
+  const Result<Lines> lines = read_without_cars(path, part).and_then(
       [&](const std::string& text) { return read_lines(CsvFile::parse(text, path.string(), kColumn)); });
   return lines ? list_of(*lines) : load_credential_list(path);
 }

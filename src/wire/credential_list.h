@@ -50,7 +50,10 @@ class CredentialList {
 Result<std::vector<Listed>> read_credentials(const std::filesystem::path& path);
 Result<CredentialList> load_credential_list(const std::filesystem::path& path);
 // For a command that needs no car's line. It passes over those unread, where it can tell them by their look.
-Result<CredentialList> load_list_without_cars(const std::filesystem::path& path);
+// to_csv() puts all else before or after them, so the middle of a long file need not be looked at either.
+enum class ListPart : uint8_t { kWhole, kEnds };
+Result<CredentialList> load_list_without_cars(const std::filesystem::path& path,
+                                              ListPart part = ListPart::kWhole);
 std::string to_csv(const CredentialList& list);
 std::string to_csv(std::span<const Listed> lines, std::span<const Bytes> records = {});
 

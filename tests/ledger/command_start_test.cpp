@@ -82,5 +82,14 @@ TEST_F(ListWithoutCars, NamesTheLineThatIsDamaged) {
               testing::HasSubstr(fmt::format("list:{}:", kCars + 4)));
 }
 
+TEST_F(LongList, ItsEndsHaveAllThatACommandNeeds) {
+  for (Credential car = list_.find(Role::kCar, 1)->credential; car.id <= 4 * kCars; ++car.id) list_.add(car);
+  list_.set_records({{1, 2}, {3, 4}});
+  std::string text = to_csv(list_);
+  text.replace(text.find("car,6000,"), 3, "bus,");
+  EXPECT_FALSE(read(text).has_value());
+  expect_all_but_cars(load_list_without_cars(folder_ / "list", ListPart::kEnds).value());
+}
+
 }  // namespace
 }  // namespace sidelink::wire

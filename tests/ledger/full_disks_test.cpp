@@ -49,5 +49,17 @@ TEST_F(FullDisks, AHomeThatCannotReadItsFileDoesNotSlowAnothersRestart) {
   EXPECT_TRUE(comes_up(city_, 30s));
 }
 
+TEST(UnusableFiles, TwoRelaysThatHaveThemDoNotAnswerEachOtherForEver) {
+  ModelCity city(3, 1);
+  for (const size_t i : {0, 1}) city.nodes[site(i)].store->set_full(true);
+  city.run_for(5s);
+  size_t hellos = 0;
+  city.rewrite_hello = [&](SiteId, SiteId, Hello&) { ++hellos; };
+  city.run_for(5s);
+  EXPECT_LT(hellos, 100);
+  for (const size_t i : {0, 1}) city.nodes[site(i)].store->set_full(false);
+  EXPECT_TRUE(comes_up(city, 3s));
+}
+
 }  // namespace
 }  // namespace sidelink::ledger

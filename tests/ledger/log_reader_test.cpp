@@ -1,7 +1,7 @@
 // What queries read of the entries that a store has only logged so far.
 #include <gmock/gmock.h>
 
-#include "ledger/model_city.h"
+#include "ledger/open_store.h"
 #include "ledger/sqlite/ledger_file.h"
 #include "support/scratch_folder.h"
 
@@ -60,6 +60,15 @@ TEST_F(LogReaderTest, GivesAnyShardsNewestRowsAsBatchesComeAndGo) {
   file.drop_log_before(kBatches + 1);
   EXPECT_THAT(rows_of(2), IsEmpty());
   EXPECT_THAT(rows_of(1), ElementsAre(row_of(1, 50)));
+}
+
+TEST(LastFolds, ARelaysStoreThatEndsLeavesNoEntryInItsLog) {
+  const ScratchFolder folder;
+  const std::vector<Row> rows = some_rows(5000);
+  open_sqlite_store({.folder = folder.path(), .last_folds = 1h}).value()->submit({.rows = rows}, {});
+  LedgerFile file(folder / "ledger.db", Database::Access::kReadAlone);
+  EXPECT_THAT(LogReader(file.database()).rows(all_keys()), IsEmpty());
+  EXPECT_EQ(file.list({all_keys(), Level::kEntry, SIZE_MAX}).rows, rows);
 }
 
 }  // namespace

@@ -16,9 +16,9 @@ constexpr Duration kIdleInterval = 100ms;
 
 // Saves are this far apart, because a fast disk would otherwise sync for every datagram.
 constexpr Duration kSaveSpacing = 5ms;
-// Each sync also rewrites a few pages and brings each peer a vote, so a busy store waits for more.
+// Each sync also rewrites a few pages and brings each peer a vote, so a store that has had several at once
+// waits for more.
 constexpr Duration kSaveSpacingBusy = 20ms;
-constexpr size_t kBusyRows = 100;
 
 constexpr int kNiceness = 10;
 
@@ -167,15 +167,15 @@ void SqliteStore::run() {
     const bool only_saves = !jobs.empty() && std::ranges::all_of(jobs, [](const StoreJob& job) {
       return job.kind == StoreJob::Kind::kSave;
     });
-    size_t rows = 0;
-    for (const StoreJob& job : jobs) rows += job.rows.size();
+    const bool busy = jobs.size() > 1;
     perform(std::move(jobs), std::move(saves));
     if (last) break;
     const Overdue::Job job = overdue_.begin("tidying the ledger's file");
     file_.write([](Writer& writer) { writer.maintain(); });
     if (only_saves)
-      std::this_thread::sleep_until(began + (rows < kBusyRows ? kSaveSpacing : kSaveSpacingBusy));
+      std::this_thread::sleep_until(began + (busy ? kSaveSpacingBusy : kSaveSpacing));
   }
+  if (options_.last_folds > 0s) file_.write([&](Writer& writer) { writer.fold_all(options_.last_folds); });
   file_.let_readers_in();
 }
 

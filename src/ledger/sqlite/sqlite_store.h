@@ -20,6 +20,8 @@ struct SqliteOptions {
   Duration read_patience = 20s;  // a file whose reads fail for this long counts as damaged
   Duration write_patience = 5s;  // a disk that takes longer over one batch hangs
   FleetMark fleet{};
+  // Damage in the log costs every shard its last entries, so a store that ends folds it for up to this long.
+  Duration last_folds{};
 };
 
 // With a damaged file or a full disk it opens all the same, and its jobs fail. A folder that is in use, or a

@@ -136,6 +136,11 @@ std::vector<StoreOutcome> Writer::perform(std::span<const StoreJob> jobs) {
   return outcomes;
 }
 
+void Writer::fold_all(Duration time_max) {
+  fold_age_ = 0s;
+  for (const auto end = Clock::now() + time_max; due_folds(1).any() && Clock::now() < end;) perform({});
+}
+
 Page Writer::list(const Listing& listing) {
   const KeyRange& range = listing.range;
   LiveRows::Growth unfolded;

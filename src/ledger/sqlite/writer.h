@@ -24,6 +24,7 @@ class Writer {
 
   // Also folds what is due, so an empty batch is useful too.
   std::vector<StoreOutcome> perform(std::span<const StoreJob> jobs);
+  void fold_all(Duration time_max);
   // Keeps SQLite's own log short, drops what closing made needless, and looks for damage, a little at a time.
   // No job should be waiting on it.
   void maintain();
@@ -55,7 +56,7 @@ class Writer {
   void merge_runs();
 
   LedgerFile file_;
-  const Duration fold_age_;
+  Duration fold_age_;
   Sweeper sweeper_{[this](const Listing& listing) { return file_.list(listing); }};
   Clock::time_point sweep_due_;
   LiveRows live_;

@@ -25,6 +25,7 @@ constexpr Duration kKeepAdmissionsEvery = 500ms;
 constexpr Duration kMarkEvery = 1s;
 constexpr Duration kOpenDaysEvery = 15s;
 constexpr Duration kCensusEvery = 10s;
+constexpr Duration kLastFolds = 150ms;
 
 // During a rotation the city may name either of the relay's two keys.
 bool has_key_of(const wire::Site& site, const wire::Identity& identity) {
@@ -144,7 +145,8 @@ Result<> RelayService::start_core() {
   auto store = ledger::open_sqlite_store({.folder = config_.member.data,
                                           .vfs = machine_.vfs,
                                           .on_ready = [this] { loop_.post([this] { process_->wake(); }); },
-                                          .fleet = member_files_.city->trust.root().key});
+                                          .fleet = member_files_.city->trust.root().key,
+ .last_folds = kLastFolds});
   if (!store) return blame(config_.member.file, "data", store.error());
   store_ = std::move(*store);
 

@@ -21,12 +21,25 @@ std::filesystem::path list_path(const MemberConfig& config) {
                                     : config.credentials;
 }
 
-Result<wire::CredentialList> load_list(const MemberConfig& config, wire::Role role) {
+// In a list that was joined or sorted, a command's own line or the records behind it may lie among the cars'.
+Result<wire::CredentialList> load_list_for_command(const std::filesystem::path& path,
+                                                   const wire::Credential& own, wire::Trust trust,
+                                                   WallTime wall) {
+  Result<wire::CredentialList> ends = wire::load_list_without_cars(path, wire::ListPart::kEnds);
+  if (!ends) return ends;
+  for (const Bytes& record : ends->records()) trust.apply_revocations(record);
+  const wire::Listed* listed = ends->find(own.role, own.id);
+  return listed != nullptr && trust.accepts(listed->credential, wall) ? ends
+                                                                      : wire::load_list_without_cars(path);
+}
+
+Result<wire::CredentialList> load_list(const MemberConfig& config, const wire::Credential& own,
+                                       const wire::Trust& trust, WallTime wall) {
   const std::filesystem::path path = list_path(config);
   if (std::error_code error; config.credentials.empty() && !std::filesystem::exists(path, error) && !error)
     return {};
-  const bool of_a_command = role == wire::Role::kOperator || role == wire::Role::kReader;
-  return of_a_command ? wire::load_list_without_cars(path) : wire::load_credential_list(path);
+  const bool of_a_command = own.role == wire::Role::kOperator || own.role == wire::Role::kReader;
+  return of_a_command ? load_list_for_command(path, own, trust, wall) : wire::load_credential_list(path);
 }
 
 // No signature covers a grant, so a copy with a damaged one must not displace a sound credential.
@@ -424,7 +437,7 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
     if (const Result<> restored = restore_kept_records(config, *city, had_in_files); !restored)
       return fail(restored.error());
   }
-  Result<wire::CredentialList> own_list = load_list(config, role);
+  Result<wire::CredentialList> own_list = load_list(config, credential, city->trust, wall);
   if (!own_list) return fail(own_list.error());
   const SharedList only_in_file =
       beyond(delivered.credentials, std::make_shared<const wire::CredentialList>(std::move(*own_list)));
