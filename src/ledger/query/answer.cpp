@@ -71,7 +71,10 @@ void add_rests(std::vector<Answer::CarDay>& car_days, std::span<const Summary> r
 
 }  // namespace
 
-Result<Answer> answer_from(const RowSource& store, const Question& question) {
+Result<Answer> answer_from(const RowSource& all, const Question& question) {
+  const std::unique_ptr<RowSource> earlier =
+      question.live_apart && question.cut != Cut{} ? all.before(question.cut) : nullptr;
+  const RowSource& store = earlier ? *earlier : all;
   const Result<std::vector<KeyRange>> ranges = ranges_of(store, question);
   if (!ranges) return fail(ranges.error());
   Answer answer;

@@ -8,6 +8,7 @@
 #include <atomic>
 #include <set>
 
+#include "base/random.h"
 #include "ledger/query/aside.h"
 #include "ledger/query/bill.h"
 #include "ledger/query/live_legs.h"
@@ -196,7 +197,9 @@ Result<> read_car_days(const Layout& layout, const Question& question, const Ask
   JoinedAnswers joined = join_answers(*answers);
   // Homes that answered seconds apart differ in every car that is in a stream. Asking again costs far less.
   if (question.live_apart && joined.differing.size() > kDifferingMany + joined.agreed.size() / 8) {
-    answers = ask_majority(layout, question, ask);
+    Question again = question;
+    again.uncut = true;
+    answers = ask_majority(layout, again, ask);
     if (!answers) return fail(answers.error());
     joined = join_answers(*answers);
   }
@@ -235,6 +238,15 @@ Result<> merge_batch(const Layout& layout, const Question& question, const AskSi
 }
 
 }  // namespace
+
+AskSite as_of_now(AskSite ask) {
+  return [ask = std::move(ask), cut = Cut{SystemEntropy().next()}](SiteId site, const Question& question) {
+    if (question.uncut || question.want == Question::Want::kWrite) return ask(site, question);
+    Question with_cut = question;
+    with_cut.cut = cut;
+    return ask(site, with_cut);
+  };
+}
 
 Result<> merge_rows(const Layout& layout, Question question, std::span<const RowKey> car_days,
                     const AskSite& ask, const RowSink& take, std::vector<Row>* unheld) {

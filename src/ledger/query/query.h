@@ -100,6 +100,8 @@ struct Question {
   // The asker's own: its city file may have ended that epoch at any time since then. A home is believed only
   // if it has that file too, or has been running for all of that time.
   std::optional<WallTime> outgrown{};
+  Cut cut{};  // with `live_apart`, the home may leave out what was sent after it
+  bool uncut = false;  // the asker's own: see as_of_now()
 };
 
 // The question, for a home of that epoch.
@@ -128,6 +130,9 @@ struct Answer {
 
 // Puts a question to a site. An error says why there is no answer: down, cut off, or still catching up.
 using AskSite = std::function<Result<Answer>(SiteId, const Question&)>;
+
+// For one bill of many cars. Its questions name a new cut, unless they are `uncut`.
+AskSite as_of_now(AskSite ask);
 
 // Reads a store. The caller vouches that it has caught up.
 Result<Answer> answer_from(const RowSource& store, const Question& question);

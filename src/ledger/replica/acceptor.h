@@ -1,17 +1,21 @@
 // Sends the entries that this relay accepted to their homes, and says when a majority has synced each. A
 // write that is still needed and has no vote is repeated once, in case it was lost. After that the relay
-// submits afresh what was not saved in time.
+// submits afresh what was not saved in time. A busy relay also repeats a write that only one home has lost,
+// since a bill reads a car's whole day if homes differ in it.
 //
 // A vote can outlive the disk behind it: A votes, loses its disk, and catches up from B before the write gets
 // there. B's vote then names A's new incarnation. So votes count together only if each names the incarnation
 // that cast each of the others.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <memory>
 #include <memory_resource>
 
 #include "ledger/replica/answer_time.h"
 #include "ledger/replica/context.h"
+#include "ledger/replica/packed_write.h"
 
 namespace sidelink::ledger {
 
@@ -26,6 +30,7 @@ class Acceptor {
 
   void submit(Ticket ticket, std::span<const Row> entries);
   void on_vote(SiteId from, Incarnation incarnation, Vote vote);
+  void on_unread(SiteId from, const WriteId& id);
   void tick();
   Instant next_wakeup() const;
   // Forgets the writes in flight.
@@ -57,6 +62,9 @@ class Acceptor {
   struct Part {
     SiteId home{};
     std::vector<uint16_t> slots;
+    Bytes packed{};
+    EpochNumbers epochs{};
+    bool unread = false;
     Incarnation voter{};
     std::shared_ptr<const Vote> vote{};
   };
@@ -66,12 +74,28 @@ class Acceptor {
     std::vector<Slot> slots;
     std::vector<Part> parts;
     size_t slots_open = 0;
+    bool busy = false;
+  };
+  struct Home {
+    KeyNumber number_next = 1;
+    KeyNumber known_from = 1;  // it has said that it lacks some earlier number
+    Instant reset = kLongAgo;  // and this is when
+    Instant voted_for = kLongAgo;  // when the newest write that it has voted for was sent
+  };
+  using Numbers = std::array<KeyNumber, kHomesMax>;  // of one key, at each of its homes
+  // A slot, as it goes to one home.
+  struct Bound {
+    uint16_t slot = 0;
+    uint8_t place = 0;  // of that home among the shard's
   };
 
   Instant round_due() const;
   void send_round();
-  size_t slots_fitting(const Round& round, std::span<const uint16_t> slots) const;
-  void send_parts(Round& round, SiteId home, std::span<const uint16_t> slots);
+  std::vector<Numbers*> numbers_of(const Round& round);
+  size_t send_some(Round& round, SiteId site, std::span<const Bound> slots, std::span<Numbers*> numbers);
+  void queue_again(Round& round, Slot& slot);
+  bool is_done(size_t index) const;
+  void empty_if_done(size_t index);
   void send_part(const Round& round, const WriteId& id);
   Instant repeat_due() const;
   void repeat_round(size_t index);
@@ -90,6 +114,12 @@ class Acceptor {
   Instant last_sent_ = kLongAgo;
   AnswerTime vote_time_{200ms, 2s};
   std::vector<Ticket> saved_;
+  std::map<SiteId, Home> homes_;
+  size_t repeats_earned_ = 0;  // in writes sent, for those that no majority needs
+  std::array<absl::flat_hash_map<RowKey, Numbers, RowKeyHash>, kShards> numbers_;
+  uint64_t numbered_layout_ = 0;  // Context::layout_changes, as of those
+  Instant forget_due_ = kLongAgo;  // the shards take turns to begin their numbers anew
+  Shard forget_next_ = 0;
 };
 
 }  // namespace sidelink::ledger

@@ -319,6 +319,14 @@ void Context::submit(StoreJob job, Continuation next) {
   store_.submit(std::move(job), now);
 }
 
+void Context::note_cut(Cut heard) {
+  constexpr size_t kCutsKept = 64;
+  if (heard == Cut{} || heard == cuts_.back() || std::ranges::count(cuts_, heard) > 0) return;
+  if (cuts_.size() == kCutsKept) cuts_.pop_front();
+  cuts_.push_back(heard);
+  cut_began_ = now;
+}
+
 bool Context::disk_failing() const {
   return record_failed || now < failing_until_ || (!waiting_.empty() && now >= waiting_.front().late_from);
 }

@@ -99,6 +99,9 @@ class Context {
   // The lives of this file that may make up for an accepted loss, since a witness has had its say on them.
   std::vector<Incarnation> lives_witnessed() const;
 
+  void note_cut(Cut heard);  // one that is new takes the place of the last
+  Cut cut() const { return now < cut_began_ + kCutLife ? cuts_.back() : Cut{}; }
+
   uint64_t generation() const { return generation_; }
   Instant store_wake() const { return store_.next_wakeup(); }
 
@@ -169,6 +172,8 @@ class Context {
   std::deque<Waiting> waiting_;
   size_t rows_waiting_ = 0;
   Instant failing_until_ = kLongAgo;
+  std::deque<Cut> cuts_{Cut{}};  // the last that it has heard of, the newest at the back
+  Instant cut_began_ = kLongAgo;
 };
 
 }  // namespace sidelink::ledger

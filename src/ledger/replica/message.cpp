@@ -127,14 +127,17 @@ void get(ByteReader& in, Testimony& testimony) {
 
 void put(ByteWriter& out, const Write& write) {
   put(out, write.id);
-  RowKey before;
-  for (const Row& row : write.rows) put_fresh_row(out, row, std::exchange(before, row.key));
+  out.put_bytes(write.packed);
 }
 
 void get(ByteReader& in, Write& write) {
   get(in, write.id);
-  write.rows = get_fresh_rows(in);
+  const ByteView packed = in.get_bytes(in.remaining());
+  write.packed.assign(packed.begin(), packed.end());
 }
+
+void put(ByteWriter& out, const Unread& unread) { put(out, unread.id); }
+void get(ByteReader& in, Unread& unread) { get(in, unread.id); }
 
 void put(ByteWriter& out, const Vote& vote) {
   out.put(static_cast<uint8_t>(vote.ids.size()));

@@ -51,7 +51,12 @@ struct WriteId {
 
 struct Write {
   WriteId id;
-  std::vector<Row> rows;
+  Bytes packed;  // see packed_write.h
+};
+
+// In place of a vote: the write had numbers of keys that this home does not know.
+struct Unread {
+  WriteId id;
 };
 
 inline constexpr size_t kLifeBytes = sizeof(SiteId) + sizeof(Incarnation);
@@ -119,7 +124,7 @@ struct Report {
   std::vector<SiteIncarnation> lives{};  // of the shard's homes
 };
 
-using Body = std::variant<Hello, Write, Vote, ListRequest, ListReply, News, Order, Report>;
+using Body = std::variant<Hello, Write, Vote, ListRequest, ListReply, News, Order, Report, Unread>;
 
 // By shard, and without any that is in its first epoch.
 using EpochNumbers = std::vector<std::pair<Shard, EpochNumber>>;

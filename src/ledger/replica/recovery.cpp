@@ -639,7 +639,8 @@ void Recovery::repair_next() {
   Progress& progress = progress_[shard];
   if (!context_.caught_up[shard] || progress.pulling != kNoSite) return;
   progress.may_pull_again = true;
-  if (context_.now < progress.rests_until) return review(shard);
+  // What a pull copies counts as older than a cut, and would make this home differ.
+  if (context_.now < progress.rests_until + (context_.cut() != Cut{} ? kRestMax : 0s)) return review(shard);
   ++progress.turn;
   const std::vector<SiteId> sources = sources_of(shard);
   const auto source =

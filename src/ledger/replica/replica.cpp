@@ -134,7 +134,9 @@ void Replica::handle(SiteId from, Message message) {
   } else if (message.layout != context_.layout.fingerprint()) {
     ++context_.counters.messages_foreign;
   } else if (auto* write = std::get_if<Write>(&body)) {
-    on_write(from, std::move(*write), std::move(message.epochs));
+    on_write({from, message.incarnation}, *write, std::move(message.epochs));
+  } else if (const auto* unread = std::get_if<Unread>(&body)) {
+    acceptor_.on_unread(from, unread->id);
   } else if (auto* ballot = std::get_if<Vote>(&body)) {
     acceptor_.on_vote(from, message.incarnation, std::move(*ballot));
   } else if (auto* reply = std::get_if<ListReply>(&body)) {
@@ -218,15 +220,21 @@ bool Replica::in_our_epoch(SiteId from, const Message& message, Shard shard) {
 }
 
 // A home that is still catching up stores the write too, and only keeps its vote back.
-void Replica::on_write(SiteId from, Write write, EpochNumbers epochs) {
+void Replica::on_write(SiteIncarnation sender, const Write& packed, EpochNumbers epochs) {
+  const SiteId from = sender.site;
+  std::optional<UnpackedWrite> write =
+      unpackers_[from].unpack(packed.packed, sender.incarnation, context_.now);
+  if (!write) return void(++context_.counters.messages_malformed);
+  context_.note_cut(write->cut);
+  if (!write->whole) context_.send(from, Unread{packed.id});
   if (context_.disk_behind()) {
     ++context_.counters.writes_shed;
     return;
   }
   saved_since_record_ = true;
   ShardSet shards;
-  for (const Row& row : write.rows) shards.set(row.key.shard());
-  auto when_saved = [this, from, id = write.id, shards, epochs = std::move(epochs),
+  for (const Row& row : write->rows) shards[row.key.shard()] = write->whole;
+  auto when_saved = [this, from, id = packed.id, shards, epochs = std::move(epochs),
                      layout = context_.layout.fingerprint()](const StoreOutcome& outcome) {
     if (!outcome.ok || layout != context_.layout.fingerprint()) return;
     ShardSet ahead;
@@ -237,14 +245,16 @@ void Replica::on_write(SiteId from, Write write, EpochNumbers epochs) {
       behind[shard] = number_in(epochs, shard) < context_.layout.epoch(shard).number;
     }
     const ShardSet taken = shards & ~ahead & ~behind & context_.serving();
-    taken == shards ? gather_vote(from, id, shards) : send_vote(from, {{id}, taken});
+    taken == shards && shards.any() ? gather_vote(from, id, shards) : send_vote(from, {{id}, taken});
     if (from == context_.self) return;
     roster_.tell(from, behind);
     for (const auto& [shard, promise] : context_.record.promises) {
       if (shards[shard]) turned_away_.emplace(shard, from);
     }
   };
-  context_.submit({.kind = StoreJob::Kind::kSave, .rows = std::move(write.rows)}, std::move(when_saved));
+  const Cut after = write->cut == context_.cut() ? write->cut : Cut{};
+  context_.submit({.kind = StoreJob::Kind::kSave, .rows = std::move(write->rows), .after = after},
+                  std::move(when_saved));
 }
 
 // A vote's lives take as much room as a dozen entries, so the writes of one sync share them.
@@ -326,6 +336,7 @@ void Replica::tick(Instant now) {
   note_lives();
   publish();  // queries must obey a seal before the disk has it
   collect_outcomes();
+  context_.note_cut(cut_asked_.exchange({}));
   acceptor_.tick();
   for (; !context_.loopback.empty(); context_.loopback.pop_front())
     handle(context_.self, std::move(context_.loopback.front()));
@@ -351,6 +362,7 @@ void Replica::review() {
   mover_.review();
   carrier_.review();
   replace_file_if_safe();
+  for (auto& [site, unpacker] : unpackers_) unpacker.forget_old(context_.now);
   roster_.note_silences();
   roster_.watch_those_without_shards();
   revived_elsewhere_ = roster_.revived_elsewhere();
@@ -441,6 +453,7 @@ Result<Answer> Replica::vouch(const Question& question) const {
 }
 
 Result<Answer> Replica::answer(const Question& question) const {
+  if (question.cut != Cut{}) cut_asked_ = question.cut;
   Result<Answer> before = vouch(question);
   if (!before || before->referral) return before;
   Result<Answer> answer = question.want == Question::Want::kWrite

@@ -4,6 +4,7 @@
 // change a shard's homes. Each call does a bounded amount.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 
@@ -95,7 +96,7 @@ class Replica {
   void on_hello(SiteId from, const Message& message, const Hello& hello);
   void on_news(const News& news);
   bool in_our_epoch(SiteId from, const Message& message, Shard shard);
-  void on_write(SiteId from, Write write, EpochNumbers epochs);
+  void on_write(SiteIncarnation sender, const Write& packed, EpochNumbers epochs);
   void gather_vote(SiteId to, WriteId id, const ShardSet& shards);
   void send_vote(SiteId to, Vote vote);
   void collect_outcomes();
@@ -121,6 +122,8 @@ class Replica {
   Carrier carrier_;
   std::map<SiteId, Vote> votes_;                    // only while outcomes are being collected
   std::set<std::pair<Shard, SiteId>> turned_away_;  // by a seal, and to be told where the shard goes
+  std::map<SiteId, WriteUnpacker> unpackers_;
+  mutable std::atomic<Cut> cut_asked_{};
   ShardSet revived_elsewhere_;                      // no query is answered for these
   Instant next_review_ = kLongAgo;
   uint64_t entries_expired_ = 0;  // as of the last review

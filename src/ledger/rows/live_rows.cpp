@@ -31,13 +31,38 @@ void LiveRows::set_time(Instant now) {
   if (shard.rows.size() < shard.rows.capacity() / 8) shard.rows.rehash(0);
 }
 
+std::optional<Duration> LiveRows::age_of(Cut cut) const {
+  const Duration age = now_.load() - cut_began_.load();
+  return cut != Cut{} && cut == cut_ && age < kCutLife ? std::optional(age) : std::nullopt;
+}
+
+void LiveRows::keep_what_was_before(OfShard& shard, Totals& totals, const Row& row, Cut after) {
+  if (after != Cut{} && after != shard.cut) {
+    shard.before_cut.clear();
+    shard.cut = shard.cut_serial < UINT16_MAX ? after : Cut{};
+    if (shard.cut != Cut{}) ++shard.cut_serial;
+  }
+  if (shard.cut == Cut{}) return;
+  if (totals.cut == shard.cut_serial) {
+    if (after != shard.cut) merge(shard.before_cut.try_emplace(row.key, row).first->second, row);
+  } else if (after == shard.cut) {
+    totals.cut = shard.cut_serial;
+    if (!totals.folded) shard.before_cut.emplace(row.key, row_of(row.key, totals));
+  }
+}
+
 // A row that adds nothing is folded again all the same, since the tables may have dropped it.
-void LiveRows::add(std::span<const Row> rows, bool folded) {
+void LiveRows::add(std::span<const Row> rows, bool folded, Cut after) {
+  if (after != Cut{} && after != cut_) {
+    cut_began_ = now_.load();
+    cut_ = after;
+  }
   for (const Row& row : rows) {
     if (row.key.section() != Section::kEntries) continue;
     OfShard& shard = shards_[row.key.shard()];
     const std::scoped_lock lock(shard.mutex);
     Totals& totals = shard.rows[row.key];
+    keep_what_was_before(shard, totals, row, after);
     if (raise(totals, row) || totals.changed == kLongAgo) totals.changed = now_;
     if (!folded && std::exchange(totals.folded, false)) ++shard.unfolded;
   }
@@ -83,8 +108,12 @@ void LiveRows::note_folded(Shard shard) {
   const std::scoped_lock lock(shards_[shard].mutex);
   for (auto& [key, totals] : shards_[shard].rows) {
     if (!std::exchange(totals.folded, true)) totals.stored = digest(row_of(key, totals));
+    totals.cut = 0;
   }
   shards_[shard].unfolded = 0;
+  shards_[shard].cut = {};
+  shards_[shard].cut_serial = 0;
+  shards_[shard].before_cut = {};
 }
 
 void LiveRows::note_changed_in_tables(std::span<const Row> rows) {
@@ -135,15 +164,6 @@ void LiveRows::each(const KeyRange& range, const auto& visit) const {
   }
 }
 
-std::vector<Row> LiveRows::select(const KeyRange& range, const auto& wanted) const {
-  std::vector<Row> rows;
-  each(range, [&](const RowKey& key, const Totals& totals) {
-    if (wanted(totals)) rows.push_back(row_of(key, totals));
-  });
-  normalize(rows);
-  return rows;
-}
-
 std::set<RowKey> LiveRows::unfolded_days(const KeyRange& range) const {
   std::set<RowKey> days;
   each({branch(range.first, Level::kDay).first, branch(range.last, Level::kDay).last},
@@ -153,13 +173,28 @@ std::set<RowKey> LiveRows::unfolded_days(const KeyRange& range) const {
   return days;
 }
 
-std::vector<Row> LiveRows::unfolded(const KeyRange& range) const {
-  return select(range, [](const Totals& totals) { return !totals.folded; });
+std::vector<Row> LiveRows::unfolded(const KeyRange& range, Cut before) const {
+  std::vector<Row> rows;
+  each(range, [&](const RowKey& key, const Totals& totals) {
+    if (totals.folded) return;
+    const OfShard& shard = shards_[key.shard()];
+    if (before == Cut{} || before != shard.cut || totals.cut != shard.cut_serial) {
+      rows.push_back(row_of(key, totals));
+    } else if (const auto earlier = shard.before_cut.find(key); earlier != shard.before_cut.end()) {
+      rows.push_back(earlier->second);
+    }
+  });
+  normalize(rows);
+  return rows;
 }
 
 std::vector<Row> LiveRows::changed_within(Duration span, const KeyRange& range) const {
-  return select(range,
-                [since = now_.load() - span](const Totals& totals) { return totals.changed >= since; });
+  std::vector<Row> rows;
+  each(range, [&rows, since = now_.load() - span](const RowKey& key, const Totals& totals) {
+    if (totals.changed >= since) rows.push_back(row_of(key, totals));
+  });
+  normalize(rows);
+  return rows;
 }
 
 void LiveRows::add_to(Page& page, const Listing& listing, const Find& find) const {

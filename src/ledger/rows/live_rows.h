@@ -24,7 +24,7 @@ inline constexpr Duration kChangingFor = 4s;
 class LiveRows {
  public:
   void set_time(Instant now);  // it also forgets some rows that are folded and no longer live
-  void add(std::span<const Row> rows, bool folded = false);  // those that are entries
+  void add(std::span<const Row> rows, bool folded = false, Cut after = {});  // those that are entries
 
   // An entry's short name in a store's log, and whether it is new. Naming an entry does not add it.
   std::pair<uint32_t, bool> name(const RowKey& key);
@@ -43,7 +43,10 @@ class LiveRows {
   void note_changed_in_tables(std::span<const Row> rows);
   void doubt_tables();
 
-  std::vector<Row> unfolded(const KeyRange& range) const;
+  // It leaves out what was sent after the cut, as far as the shard has not been folded since.
+  std::vector<Row> unfolded(const KeyRange& range, Cut before = {}) const;
+  std::optional<Duration> age_of(Cut cut) const;  // if it is the one in force
+  bool is_cut(Shard shard) const { return age_of(shards_[shard].cut).has_value(); }  // for its own thread
   std::set<RowKey> unfolded_days(const KeyRange& range) const;  // the first key of each that meets the range
   size_t count_unfolded(Shard shard) const;
   std::vector<Row> changed_within(Duration span, const KeyRange& range) const;
@@ -63,6 +66,7 @@ class LiveRows {
     std::unique_ptr<Extra> extra;
     uint64_t stored = 0;  // the digest of what the tables have, if that is known
     uint32_t name = 0;    // none
+    uint16_t cut = 0;  // the serial of the last cut that it has changed after
     bool folded = true;
     bool is_known = false;
   };
@@ -71,15 +75,20 @@ class LiveRows {
     absl::flat_hash_map<RowKey, Totals, RowKeyHash> rows;
     size_t unfolded = 0;
     uint32_t names = 0;
+    Cut cut{};
+    uint16_t cut_serial = 0;  // the cuts since the last fold
+    absl::flat_hash_map<RowKey, Row, RowKeyHash> before_cut;  // of those entries, if they were unfolded
   };
 
   static Row row_of(const RowKey& key, const Totals& totals);
   static bool raise(Totals& totals, const Row& row);
+  static void keep_what_was_before(OfShard& shard, Totals& totals, const Row& row, Cut after);
   void each(const KeyRange& range, const auto& visit) const;
-  std::vector<Row> select(const KeyRange& range, const auto& wanted) const;
 
   std::array<OfShard, kShards> shards_;
   std::atomic<Instant> now_ = Instant{};
+  std::atomic<Cut> cut_{};
+  std::atomic<Instant> cut_began_ = kLongAgo;
   Instant tidied_at_ = kLongAgo;
   Shard tidy_next_ = 0;
 };

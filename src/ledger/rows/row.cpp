@@ -49,30 +49,6 @@ void get_counts(ByteReader& in, Row& row) {
   for (int i = 0; (second & kHasPayload) != 0 && i < 3; ++i) out.put_varint(in.get_varint());
 }
 
-bool is_possible(const Row& row) {
-  const EntryKey key = to_entry_key(row.key);
-  const Section section = row.key.section();
-  const bool at_home =
-      section == Section::kBallots || section == Section::kLosses || shard_of(key.car) == row.key.shard();
-  const auto in_bounds = [&](const auto count) { return (*row.video).*count <= kTotalMax; };
-  return at_home && section <= Section::kLegs && key.side <= Side::kCarriedOn &&
-         (key.side != Side::kStanding || section == Section::kStandings) &&
-         (row.video.empty() || std::ranges::all_of(kVideoCounts, in_bounds)) &&
-         std::max(row.up, row.down) <= kTotalMax;
-}
-
-template <auto get_one>
-std::vector<Row> get_possible_rows(ByteReader& in) {
-  constexpr size_t kRowBytesUsual = 20;
-  std::vector<Row> rows;
-  rows.reserve(std::min<size_t>(in.remaining() / kRowBytesUsual, 1024));
-  while (in.remaining() > 0) {
-    rows.push_back(get_one(in, rows.empty() ? RowKey{} : rows.back().key));
-    if (!is_possible(rows.back())) in.reject();
-  }
-  return rows;
-}
-
 // The first byte of a fresh row has its side, and these.
 constexpr uint8_t kSideBits = 7;
 constexpr uint8_t kWholeKey = 8;  // it is no entry, so put_key() follows
@@ -310,9 +286,28 @@ Row get_fresh_row(ByteReader& in, const RowKey& before) {
   return row;
 }
 
-std::vector<Row> get_fresh_rows(ByteReader& in) { return get_possible_rows<get_fresh_row>(in); }
+bool is_possible(const Row& row) {
+  const EntryKey key = to_entry_key(row.key);
+  const Section section = row.key.section();
+  const bool at_home =
+      section == Section::kBallots || section == Section::kLosses || shard_of(key.car) == row.key.shard();
+  const auto in_bounds = [&](const auto count) { return (*row.video).*count <= kTotalMax; };
+  return at_home && section <= Section::kLegs && key.side <= Side::kCarriedOn &&
+         (key.side != Side::kStanding || section == Section::kStandings) &&
+         (row.video.empty() || std::ranges::all_of(kVideoCounts, in_bounds)) &&
+         std::max(row.up, row.down) <= kTotalMax;
+}
 
-std::vector<Row> get_rows(ByteReader& in) { return get_possible_rows<get_row>(in); }
+std::vector<Row> get_rows(ByteReader& in) {
+  constexpr size_t kRowBytesUsual = 20;
+  std::vector<Row> rows;
+  rows.reserve(std::min<size_t>(in.remaining() / kRowBytesUsual, 1024));
+  while (in.remaining() > 0) {
+    rows.push_back(get_row(in, rows.empty() ? RowKey{} : rows.back().key));
+    if (!is_possible(rows.back())) in.reject();
+  }
+  return rows;
+}
 
 size_t rows_fitting(std::span<const Row> rows, size_t bytes) {
   size_t count = 0;

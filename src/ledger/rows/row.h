@@ -213,12 +213,12 @@ RowKey get_key(ByteReader& in, const RowKey& before, Level level);
 void put_row(ByteWriter& out, const Row& row, const RowKey& before);
 void put_rows(ByteWriter& out, std::span<const Row> rows);
 Row get_row(ByteReader& in, const RowKey& before);  // only from bytes that have passed a checksum
+bool is_possible(const Row& row);
 // Reads to the end of the input. An impossible row rejects it.
 std::vector<Row> get_rows(ByteReader& in);
 // A shorter form for entries of many cars, as a relay accepts them.
 void put_fresh_row(ByteWriter& out, const Row& row, const RowKey& before);
 Row get_fresh_row(ByteReader& in, const RowKey& before);
-std::vector<Row> get_fresh_rows(ByteReader& in);
 // All of a row but its key.
 void put_totals(ByteWriter& out, const Row& row);
 void get_totals(ByteReader& in, Row& row);

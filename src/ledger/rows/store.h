@@ -10,6 +10,7 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "ledger/homes/membership.h"
+#include "ledger/rows/cut.h"
 #include "ledger/rows/closed_days.h"
 
 namespace sidelink::ledger {
@@ -50,6 +51,7 @@ struct StoreJob {
   };
   Kind kind = Kind::kSave;
   std::vector<Row> rows;
+  Cut after{};  // they were sent after it
   Listing listing;
   Membership membership;
   std::vector<Row> outbox;
@@ -81,6 +83,8 @@ class RowSource {
   virtual Result<std::vector<RowKey>> days(const KeyRange& range) const = 0;
   // The cars' days in those ranges. It may leave out any that have only the last seconds' entries.
   virtual Result<std::vector<Summary>> cars(std::span<const KeyRange> ranges) const;
+  // The same store without the writes that were sent after that cut, if it can leave those out.
+  virtual std::unique_ptr<RowSource> before(Cut /*cut*/) const { return nullptr; }
   // Entries that have just changed, in key order. It is only a hint: any others would give the same bills.
   virtual std::vector<Row> changing(const KeyRange& /*range*/) const { return {}; }
 };

@@ -37,6 +37,7 @@ std::string encode(const Question& question) {
   out.put(question.shard);
   out.put(question.want);
   out.put_varint(question.epoch);
+  out.put_varint(raw(question.cut));
   put_day(out, question.filter.day_first);
   put_day(out, question.filter.day_last);
   put_optional(out, question.filter.car);
@@ -60,6 +61,7 @@ Result<Question> decode_question(std::string_view body) {
   Question question{.layout = in.get<uint64_t>(), .shard = in.get<Shard>()};
   question.want = in.get<Question::Want>();
   question.epoch = static_cast<EpochNumber>(in.get_varint());
+  question.cut = Cut{in.get_varint()};
   question.filter = {get_day(in),
                      get_day(in),
                      get_optional<CarId>(in),

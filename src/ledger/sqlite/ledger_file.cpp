@@ -112,10 +112,10 @@ std::vector<RowKey> LedgerFile::days(const KeyRange& range, const LiveRows* live
   return {keys.begin(), keys.end()};
 }
 
-void LedgerFile::scan(std::span<const KeyRange> ranges, const RowVisitor& visit, const LiveRows* live) {
+void LedgerFile::scan(std::span<const KeyRange> ranges, const RowVisitor& visit, const LiveRows* live, Cut before) {
   if (ranges.empty()) return;
   const KeyRange all{ranges.front().first, ranges.back().last};
-  std::vector<Row> logged = live != nullptr ? live->unfolded(all) : std::vector<Row>();
+  std::vector<Row> logged = live != nullptr ? live->unfolded(all, before) : std::vector<Row>();
   const Transaction snapshot(database_);
   if (live == nullptr) logged = log_.rows(all);
 
@@ -129,10 +129,10 @@ void LedgerFile::scan(std::span<const KeyRange> ranges, const RowVisitor& visit,
 }
 
 std::vector<Summary> LedgerFile::skim(std::span<const KeyRange> ranges, std::span<const Row> legs,
-                                      const RowVisitor& visit, const LiveRows& live) {
+                                      const RowVisitor& visit, const LiveRows& live, Cut before) {
   std::vector<Summary> rests;
   for (const KeyRange& range : ranges) {
-    std::vector<Row> rows = live.unfolded(range);
+    std::vector<Row> rows = live.unfolded(range, before);
     std::vector<RowKey> wanted(rows.size());
     std::ranges::transform(rows, wanted.begin(), [](const Row& row) { return leg_of(row.key).first; });
     for (const Row& row : legs) {

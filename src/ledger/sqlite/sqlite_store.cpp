@@ -8,6 +8,7 @@
 #include "base/background.h"
 #include "base/overdue.h"
 #include "ledger/sqlite/store_file.h"
+#include "ledger/sqlite/store_view.h"
 
 namespace sidelink::ledger {
 namespace {
@@ -49,43 +50,20 @@ class SqliteStore final : public Store {
   Result<> timely() const override { return overdue_.check(); }
   void replace_damaged_file() override { may_replace_ = true; }
   Result<> scan(std::span<const KeyRange> ranges, const RowVisitor& visit) const override {
-    return file_.read([&](LedgerFile& file, bool again) {
-      file.scan(ranges, again ? [](const Row&) {} : visit, file_.live());
-    });
+    return StoreView(file_).scan(ranges, visit);
   }
   Result<std::vector<Summary>> skim(std::span<const KeyRange> ranges, std::span<const Row> legs,
                                     const RowVisitor& visit) const override {
-    std::vector<Summary> rests;
-    const auto read = [&](LedgerFile& file, bool again) {
-      const RowVisitor take = again ? [](const Row&) {} : visit;
-      const LiveRows* live = file_.live();
-      if (live == nullptr) return file.scan(ranges, take);
-      rests = file.skim(ranges, legs, take, *live);
-    };
-    return file_.read(read).map([&] { return std::move(rests); });
+    return StoreView(file_).skim(ranges, legs, visit);
   }
   Result<std::vector<RowKey>> days(const KeyRange& range) const override {
-    std::vector<RowKey> keys;
-    return file_.read([&](LedgerFile& file, bool) { keys = file.days(range, file_.live()); }).map([&] {
-      return keys;
-    });
+    return StoreView(file_).days(range);
   }
   Result<std::vector<Summary>> cars(std::span<const KeyRange> ranges) const override {
-    std::vector<Summary> all;
-    const auto read = [&](LedgerFile& file, bool) {
-      all.clear();
-      for (const KeyRange& range : ranges)
-        std::ranges::copy(file.list({range, Level::kCar, SIZE_MAX}).summaries, std::back_inserter(all));
-    };
-    return file_.read(read).map([&] { return std::move(all); });
+    return StoreView(file_).cars(ranges);
   }
-  std::vector<Row> changing(const KeyRange& range) const override {
-    std::vector<Row> rows;
-    std::ignore = file_.read([&](LedgerFile&, bool) {
-      if (const LiveRows* live = file_.live()) rows = live->changed_within(kChangingFor, range);
-    });
-    return rows;
-  }
+  std::vector<Row> changing(const KeyRange& range) const override { return StoreView(file_).changing(range); }
+  std::unique_ptr<RowSource> before(Cut cut) const override { return std::make_unique<StoreView>(file_, cut); }
 
  private:
   void run();

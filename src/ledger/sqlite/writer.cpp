@@ -87,8 +87,8 @@ void Writer::on_own_log(const std::function<void()>& work) {
   last_frame_ = committed_ ? last_frame({}) : std::move(before);
 }
 
-void Writer::note_logged(uint64_t id, std::span<const Row> rows) {
-  live_.add(rows);
+void Writer::note_logged(uint64_t id, std::span<const Row> rows, Cut after) {
+  live_.add(rows, false, after);
   for (const Row& row : rows) {
     std::optional<Unfolded>& shard = unfolded_[row.key.shard()];
     if (!shard && row.key.section() == Section::kEntries) shard = {id, Clock::now()};
@@ -111,7 +111,8 @@ ShardSet Writer::due_folds(size_t rows_max) const {
   for (size_t shard = 0; shard < kShards; ++shard) {
     const std::optional<Unfolded>& unfolded = unfolded_[shard];
     // Shards that were folded in step would also merge their runs all at once.
-    const Duration age = fold_age_ - fold_age_ * static_cast<int>(shard % 16) / 40;
+    // A fold ends its shard's part in a cut, so it waits for that as long again.
+    const Duration age = fold_age_ * (live_.is_cut(shard) ? 2 : 1) - fold_age_ * static_cast<int>(shard % 16) / 40;
     if (unfolded && unfolded->since + age < now) due.emplace_back(unfolded->log_first, shard);
   }
   std::ranges::sort(due);
@@ -213,7 +214,7 @@ void Writer::write(std::span<const StoreJob> jobs) {
   for (const RowKey& car : folded_cars) sweeper_.note_written(car);
   for (const Row& row : batch.merged) sweeper_.note_written(row.key);
   for (const StoreJob& job : jobs) {
-    if (job.kind == StoreJob::Kind::kSave) note_logged(log_next_, job.rows);
+    if (job.kind == StoreJob::Kind::kSave) note_logged(log_next_, job.rows, job.after);
   }
   ++log_next_;
 }

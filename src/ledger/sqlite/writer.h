@@ -44,7 +44,7 @@ class Writer {
     Clock::time_point since;
   };
 
-  void note_logged(uint64_t id, std::span<const Row> rows);
+  void note_logged(uint64_t id, std::span<const Row> rows, Cut after = {});
   uint64_t first_logged_outside(const ShardSet& shards) const;
   ShardSet due_folds(size_t rows_max) const;
   bool has_late_unfolded(Shard shard) const;

@@ -1,0 +1,99 @@
+#include "ledger/replica/packed_write.h"
+
+#include "ledger/replica/message.h"
+
+namespace sidelink::ledger {
+namespace {
+
+// Of a write's first byte.
+constexpr uint8_t kHasCut = 1;
+constexpr uint8_t kHasNumbers = 2;
+
+// No fresh row begins with this bit. The other seven begin the distance from the write's first number.
+constexpr uint8_t kIsNumber = 128;
+
+constexpr Duration kKeptFor = kKeyNumberLife + 4s;
+constexpr KeyNumber kGapMax = 100'000;
+
+}  // namespace
+
+WritePacker::WritePacker(Cut cut, KeyNumber first) : first_(first) {
+  bytes_.reserve(kMessageBytesMax + 64);
+  ByteWriter out(bytes_);
+  out.put(static_cast<uint8_t>((cut != Cut{} ? kHasCut : 0) | (first != 0 ? kHasNumbers : 0)));
+  if (cut != Cut{}) out.put(cut);
+  if (first != 0) out.put_varint(first);
+  kept_ = bytes_.size();
+}
+
+bool WritePacker::keep_if_within(size_t bytes_max) {
+  const bool fits = bytes_.size() <= bytes_max;
+  fits ? void(kept_ = bytes_.size()) : bytes_.resize(kept_);
+  return fits;
+}
+
+bool WritePacker::add(const Row& row, size_t bytes_max) {
+  ByteWriter out(bytes_);
+  put_fresh_row(out, row, before_);
+  if (!keep_if_within(bytes_max)) return false;
+  before_ = row.key;
+  return true;
+}
+
+bool WritePacker::add(const Row& entry, KeyNumber number, size_t bytes_max) {
+  ByteWriter out(bytes_);
+  const KeyNumber distance = first_ - number;
+  out.put(static_cast<uint8_t>(kIsNumber | distance % kIsNumber));
+  out.put_varint(distance / kIsNumber);
+  put_totals(out, entry);
+  return keep_if_within(bytes_max);
+}
+
+void WriteUnpacker::remember(KeyNumber number, const RowKey& key) {
+  if (keys_.empty() || (number > first_ && number - first_ > keys_.size() + kGapMax)) {
+    keys_.clear();
+    first_ = number;
+  }
+  if (number < first_) return;
+  if (number - first_ >= keys_.size()) keys_.resize(number - first_ + 1);
+  if (key.section() == Section::kEntries) keys_[number - first_] = key;
+}
+
+std::optional<UnpackedWrite> WriteUnpacker::unpack(ByteView bytes, Incarnation sender, Instant now) {
+  constexpr size_t kRowBytesUsual = 10;
+  if (sender != sender_) *this = {};
+  sender_ = sender;
+  ByteReader in(bytes);
+  const auto flags = in.get<uint8_t>();
+  UnpackedWrite write{(flags & kHasCut) != 0 ? in.get<Cut>() : Cut{}};
+  const KeyNumber first = (flags & kHasNumbers) != 0 ? in.get_varint() : 0;
+  write.rows.reserve(bytes.size() / kRowBytesUsual);
+  RowKey before;
+  for (KeyNumber next = first; in.remaining() > 0;) {
+    if (ByteReader(in).get<uint8_t>() < kIsNumber) {
+      before = write.rows.emplace_back(get_fresh_row(in, before)).key;
+      if (!in.ok() || !is_possible(write.rows.back())) return std::nullopt;
+      if (first != 0) remember(next++, before);
+      continue;
+    }
+    const KeyNumber low = in.get<uint8_t>() - kIsNumber;
+    const KeyNumber place = first - (in.get_varint() * kIsNumber + low) - first_;
+    const std::optional<RowKey> key = place < keys_.size() ? keys_[place] : std::nullopt;
+    get_totals(in, write.rows.emplace_back(Row{key.value_or(RowKey{})}));
+    if (key && !is_possible(write.rows.back())) return std::nullopt;
+    if (!key) write.rows.pop_back();
+    write.whole &= key.has_value();
+  }
+  if (first != 0 && (reached_.empty() || now >= reached_.back().first + 1s))
+    reached_.emplace_back(now, first_ + keys_.size());
+  return in.finished() ? std::optional(std::move(write)) : std::nullopt;
+}
+
+void WriteUnpacker::forget_old(Instant now) {
+  for (; !reached_.empty() && now >= reached_.front().first + kKeptFor; reached_.pop_front()) {
+    const KeyNumber end = reached_.size() == 1 ? first_ + keys_.size() : reached_.front().second;
+    for (; first_ < end && !keys_.empty(); ++first_) keys_.pop_front();
+  }
+}
+
+}  // namespace sidelink::ledger
