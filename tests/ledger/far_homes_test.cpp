@@ -155,5 +155,63 @@ TEST_F(FarHomes, AnEntryOfABusyRelayAmong30CostsLittleMoreThanItsOwnBytes) {
   EXPECT_LT((city_->bytes_sent - bytes_before) / (kRounds * kRoundEntriesFull), 150);
 }
 
+TEST_F(FarHomes, AnEntryThatComesAgainCostsUnderHalfOfThat) {
+  begin(5);
+  const size_t bytes_at_first = city_->bytes_sent;
+  city_->run_for(20s);
+  const size_t when_idle = city_->bytes_sent - bytes_at_first;
+  drive_for(3s);
+  const auto [bytes, saved] = std::pair(city_->bytes_sent, status_of(homes().front()).counters.entries_saved);
+  drive_for(20s);
+  const uint64_t copies = 4 * (status_of(homes().front()).counters.entries_saved - saved);
+  EXPECT_LT((city_->bytes_sent - bytes - when_idle) / copies, 14);
+  expect_nothing_lost();
+}
+
+TEST_F(FarHomes, NumberedKeysSurviveLossDisorderAndRestartsOfEitherEnd) {
+  begin(5);
+  city_->loss_percent = 10;
+  city_->duplicate_percent = 10;
+  city_->jitter = 1500ms;
+  for (const SiteId home : homes()) {
+    drive_for(3s);
+    ASSERT_TRUE(city_->start(home));
+  }
+  city_->loss_percent = 0;
+  city_->jitter = 200us;
+  ASSERT_TRUE(drive_until([&] { return city_->all_ready(); }, 20s));
+  drive_for(2s);
+  const Counters before = status_of(homes().front()).counters;
+  drive_for(2s);
+  EXPECT_EQ(status_of(homes().front()).counters.entries_saved - before.entries_saved, 2 * kCarsInAShard);
+  EXPECT_EQ(status_of(homes().front()).counters.writes_repeated, before.writes_repeated);
+  for (const auto& [id, node] : city_->nodes) {
+    for (const auto& [key, row] : node.disk.totals) {
+      if (key.section() != Section::kEntries) continue;
+      ASSERT_TRUE(city_->submitted.contains(key));
+      Row sent = city_->submitted.at(key);
+      ASSERT_FALSE(merge(sent, row));
+    }
+  }
+  expect_nothing_lost();
+}
+
+TEST_F(FarHomes, AWriteThatOneHomeHasLostIsRepeatedThoughAMajorityHasIt) {
+  begin(5);
+  drive_for(12s);
+  ModelCity::Link& link = city_->links[{homes().front(), homes().back()}];
+  link.cut = true;
+  drive_for(100ms);
+  link.cut = false;
+  drive_for(600ms);
+  city_->run_for(100ms);
+  const auto entries_at = [&](SiteId home) {
+    auto rows = city_->nodes[home].disk.totals;
+    absl::erase_if(rows, [](const auto& row) { return row.first.section() != Section::kEntries; });
+    return rows;
+  };
+  EXPECT_TRUE(entries_at(homes().back()) == entries_at(homes().front()));
+}
+
 }  // namespace
 }  // namespace sidelink::ledger

@@ -115,15 +115,19 @@ TEST(Formats, KeysRoundTripAndMangledMessagesAreRefusedOrReadSafely) {
                        site(entropy.next() >> 48), static_cast<Side>(i % 2), WriterId{entropy.next()}};
     ASSERT_EQ(to_entry_key(to_key(key)), key);
     const Row row = to_row({key, entropy.next(), 1});
+    WritePacker packer({}, 0);
+    ASSERT_TRUE(packer.add(row, kPayloadBytesMax) && packer.add(row, kPayloadBytesMax));
     const std::array<Body, 5> bodies = {
-        Hello{Incarnation{1}, true}, Write{{}, {row, row}}, Vote{{{}, {7, 3, true}}, ShardSet(i), {{}}},
+        Hello{Incarnation{1}, true}, Write{{}, packer.take()}, Vote{{{}, {7, 3, true}}, ShardSet(i), {{}}},
         ListRequest{1, shard_range(3)},
         ListReply{.level = Level::kCar, .page = {.summaries = {{row.key, 5}}}}};
     Bytes bytes = encode(Message{1, {}, bodies[i % 5]});
     ASSERT_EQ(encode(decode(bytes).value()), bytes);
     bytes[entropy.next() % bytes.size()] = static_cast<uint8_t>(entropy.next());
     if (i % 3 == 0) bytes.resize(entropy.next() % bytes.size());
-    refused += decode(bytes) ? 0 : 1;
+    const std::optional<Message> read = decode(bytes);
+    const Write* write = read ? std::get_if<Write>(&read->body) : nullptr;
+    refused += !read || (write != nullptr && !WriteUnpacker().unpack(write->packed, {}, {})) ? 1 : 0;
   }
   EXPECT_GT(refused, 5000);
 

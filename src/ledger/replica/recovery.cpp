@@ -199,8 +199,8 @@ void Recovery::on_result(const PullResult& result) {
   Progress& progress = progress_[result.shard];
   progress.pulling = kNoSite;
   if (context_.caught_up[result.shard]) {
-    progress.rests_until =
-        context_.now + std::min(kRestPerLiveRow * static_cast<int>(result.live_rows), kRestMax);
+    progress.compared = context_.now;
+    progress.rest = std::min(kRestPerLiveRow * static_cast<int>(result.live_rows), kRestMax);
     const bool whole = result.merged && !result.skipped;
     return review(result.shard,
                   whole ? std::optional(SiteIncarnation{result.source, result.life}) : std::nullopt);
@@ -640,7 +640,7 @@ void Recovery::repair_next() {
   if (!context_.caught_up[shard] || progress.pulling != kNoSite) return;
   progress.may_pull_again = true;
   // What a pull copies counts as older than a cut, and would make this home differ.
-  if (context_.now < progress.rests_until + (context_.cut() != Cut{} ? kRestMax : 0s)) return review(shard);
+  if (context_.now < progress.compared + progress.rest * (context_.cut() != Cut{} ? 2 : 1)) return review(shard);
   ++progress.turn;
   const std::vector<SiteId> sources = sources_of(shard);
   const auto source =

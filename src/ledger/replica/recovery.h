@@ -102,7 +102,8 @@ class Recovery {
     bool disclaiming = false;
     bool disclaimed = false;
     bool may_pull_again = false;
-    Instant rests_until = kLongAgo;  // before it is compared again
+    Instant compared = kLongAgo;
+    Duration rest{};  // before it is compared again
     bool complete = false;           // it only waits for the disk to say that it holds the shard
 
     bool has_merged(SiteId site) const { return vouched.contains(site) || merged.contains(site); }
