@@ -32,9 +32,8 @@ Result<std::string> read_once(const Source& source, const Filter& filter, const 
                               const LineSink& keep) {
   const AskSite ask = filter.car || source.is_file ? source.ask : as_of_now(source.ask);
   const auto read = [&](const Verdict& before) {
-    return before.archived.and_then([&] {
-      return read_bill_in_slices(source.layout, filter, grouping, ask, keep, source.threads);
-    });
+    return before.archived.and_then(
+        [&] { return read_bill_in_slices(source.layout, filter, grouping, ask, keep, source.threads); });
   };
   const Result<Verdict> verdict =
       judge(source.witnesses, source.layout, ask, filter, Purpose::kBill, read, source.threads);

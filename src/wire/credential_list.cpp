@@ -198,8 +198,9 @@ Result<CredentialList> load_credential_list(const std::filesystem::path& path) {
 }
 
 Result<CredentialList> load_list_without_cars(const std::filesystem::path& path, ListPart part) {
-  const Result<Lines> lines = read_without_cars(path, part).and_then(
-      [&](const std::string& text) { return read_lines(CsvFile::parse(text, path.string(), kColumn)); });
+  const Result<Lines> lines = read_without_cars(path, part).and_then([&](const std::string& text) {
+    return read_lines(CsvFile::parse(text, path.string(), kColumn));
+  });
   return lines ? list_of(*lines) : load_credential_list(path);
 }
 

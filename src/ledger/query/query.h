@@ -100,7 +100,7 @@ struct Question {
   // The asker's own: its city file may have ended that epoch at any time since then. A home is believed only
   // if it has that file too, or has been running for all of that time.
   std::optional<WallTime> outgrown{};
-  Cut cut{};  // with `live_apart`, the home may leave out what was sent after it
+  Cut cut{};           // with `live_apart`, the home may leave out what was sent after it
   bool uncut = false;  // the asker's own: see as_of_now()
 };
 

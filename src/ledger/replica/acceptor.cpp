@@ -232,7 +232,8 @@ void Acceptor::on_vote(SiteId from, Incarnation incarnation, Vote vote) {
     if (id.round - round_first_ >= rounds_.size()) continue;
     Round& round = rounds_[id.round - round_first_];
     if (id.part >= round.parts.size() || round.parts[id.part].home != from) continue;
-    if (!id.repeat && &id == shared->ids.data() && round.slots_open > 0) vote_time_.note(context_.now - round.sent);
+    if (!id.repeat && &id == shared->ids.data() && round.slots_open > 0)
+      vote_time_.note(context_.now - round.sent);
     Part& part = round.parts[id.part];
     part.voter = incarnation;
     part.vote = shared;

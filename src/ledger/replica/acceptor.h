@@ -78,8 +78,8 @@ class Acceptor {
   };
   struct Home {
     KeyNumber number_next = 1;
-    KeyNumber known_from = 1;  // it has said that it lacks some earlier number
-    Instant reset = kLongAgo;  // and this is when
+    KeyNumber known_from = 1;      // it has said that it lacks some earlier number
+    Instant reset = kLongAgo;      // and this is when
     Instant voted_for = kLongAgo;  // when the newest write that it has voted for was sent
   };
   using Numbers = std::array<KeyNumber, kHomesMax>;  // of one key, at each of its homes
@@ -117,7 +117,7 @@ class Acceptor {
   std::map<SiteId, Home> homes_;
   size_t repeats_earned_ = 0;  // in writes sent, for those that no majority needs
   std::array<absl::flat_hash_map<RowKey, Numbers, RowKeyHash>, kShards> numbers_;
-  uint64_t numbered_layout_ = 0;  // Context::layout_changes, as of those
+  uint64_t numbered_layout_ = 0;   // Context::layout_changes, as of those
   Instant forget_due_ = kLongAgo;  // the shards take turns to begin their numbers anew
   Shard forget_next_ = 0;
 };

@@ -52,7 +52,7 @@ class WriteUnpacker {
 
   Incarnation sender_{};
   KeyNumber first_ = 0;
-  std::deque<std::optional<RowKey>> keys_;            // from that number on
+  std::deque<std::optional<RowKey>> keys_;             // from that number on
   std::deque<std::pair<Instant, KeyNumber>> reached_;  // all lower numbers had been given by then
 };
 

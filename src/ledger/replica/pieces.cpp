@@ -39,12 +39,14 @@ class PieceWriter {
 }  // namespace
 
 Listing listing_for(const ListRequest& request) {
-  const size_t item_bytes_usual = request.level == Level::kEntry ? 20 : 12;
-  return {request.range,
-          request.level,
-          request.pieces * kPayloadBytesMax / item_bytes_usual,
-          {},
-          request.live_for};
+  constexpr size_t kRowBytesUsual = 20;
+  constexpr size_t kSummaryBytesUsual = 12;
+  const size_t bytes = request.pieces * kPayloadBytesMax;
+  return {.range = request.range,
+          .level = request.level,
+          .limit = bytes / (request.level == Level::kEntry ? kRowBytesUsual : kSummaryBytesUsual),
+          .live_for = request.live_for,
+          .rows_enough = bytes / kRowBytesUsual};
 }
 
 std::optional<RowKey> key_after(const Page& page, Level level) {

@@ -226,7 +226,7 @@ void Puller::end_request(uint64_t id) {
     pulls_.at(step.pull).result.live_rows += page.rows.size();
     Listing own{
         {step.range.first, branch(page.summaries.back().key, step.level).last}, step.level, kOwnSummariesMax};
-    own.live_for = live_for(pulls_.at(step.pull).options);
+    own.live_for = kChangingFor;
     std::ranges::transform(page.rows, std::back_inserter(own.also), &Row::key);
     run_job(step.pull, {.kind = StoreJob::Kind::kList, .listing = std::move(own)},
             [this, step, theirs = std::move(page)](const Page& ours) { descend(step, theirs, ours); });

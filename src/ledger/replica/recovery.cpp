@@ -640,7 +640,8 @@ void Recovery::repair_next() {
   if (!context_.caught_up[shard] || progress.pulling != kNoSite) return;
   progress.may_pull_again = true;
   // What a pull copies counts as older than a cut, and would make this home differ.
-  if (context_.now < progress.compared + progress.rest * (context_.cut() != Cut{} ? 2 : 1)) return review(shard);
+  if (context_.now < progress.compared + progress.rest * (context_.cut() != Cut{} ? 2 : 1))
+    return review(shard);
   ++progress.turn;
   const std::vector<SiteId> sources = sources_of(shard);
   const auto source =

@@ -103,8 +103,8 @@ class Recovery {
     bool disclaimed = false;
     bool may_pull_again = false;
     Instant compared = kLongAgo;
-    Duration rest{};  // before it is compared again
-    bool complete = false;           // it only waits for the disk to say that it holds the shard
+    Duration rest{};        // before it is compared again
+    bool complete = false;  // it only waits for the disk to say that it holds the shard
 
     bool has_merged(SiteId site) const { return vouched.contains(site) || merged.contains(site); }
   };

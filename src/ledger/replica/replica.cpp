@@ -245,7 +245,7 @@ void Replica::on_write(SiteIncarnation sender, const Write& packed, EpochNumbers
       behind[shard] = number_in(epochs, shard) < context_.layout.epoch(shard).number;
     }
     const ShardSet taken = shards & ~ahead & ~behind & context_.serving();
-    taken == shards && shards.any() ? gather_vote(from, id, shards) : send_vote(from, {{id}, taken});
+    taken == shards&& shards.any() ? gather_vote(from, id, shards) : send_vote(from, {{id}, taken});
     if (from == context_.self) return;
     roster_.tell(from, behind);
     for (const auto& [shard, promise] : context_.record.promises) {

@@ -124,7 +124,7 @@ class Replica {
   std::set<std::pair<Shard, SiteId>> turned_away_;  // by a seal, and to be told where the shard goes
   std::map<SiteId, WriteUnpacker> unpackers_;
   mutable std::atomic<Cut> cut_asked_{};
-  ShardSet revived_elsewhere_;                      // no query is answered for these
+  ShardSet revived_elsewhere_;  // no query is answered for these
   Instant next_review_ = kLongAgo;
   uint64_t entries_expired_ = 0;  // as of the last review
   Instant stepped_down_ = kLongAgo;

@@ -28,7 +28,7 @@ class LiveRows {
 
   // An entry's short name in a store's log, and whether it is new. Naming an entry does not add it.
   std::pair<uint32_t, bool> name(const RowKey& key);
-  void prefetch(const RowKey& key) const { shards_[key.shard()].rows.prefetch(key); }
+  void prefetch(const RowKey& key) const;
   void forget_names(Shard shard);
 
   // `Find` reads the store's tables, and may give more than those keys. What they have of an entry is read
@@ -50,7 +50,7 @@ class LiveRows {
   std::set<RowKey> unfolded_days(const KeyRange& range) const;  // the first key of each that meets the range
   size_t count_unfolded(Shard shard) const;
   std::vector<Row> changed_within(Duration span, const KeyRange& range) const;
-  // Gives a page of cars their live rows.
+  // Gives a page of cars their live rows, and ends it once it has enough of those.
   void add_to(Page& page, const Listing& listing, const Find& find) const;
 
  private:
@@ -58,31 +58,43 @@ class LiveRows {
     RowVideo video;
     Bytes payload;
   };
-  // It takes a fraction of a row's room.
-  struct Totals {
+  // It takes less room than a row.
+  struct Entry {
+    Row row() const;
+    bool raise(const Row& copy);  // as merge()
+
+    RowKey key;
+    bool folded = true;
+    bool is_known = false;
+    uint8_t cut = 0;    // the serial of the last cut that it has changed after
+    uint32_t name = 0;  // none
     uint64_t up = 0;
     uint64_t down = 0;
     Instant changed = kLongAgo;
-    std::unique_ptr<Extra> extra;
+    std::unique_ptr<Extra> extra{};
     uint64_t stored = 0;  // the digest of what the tables have, if that is known
-    uint32_t name = 0;    // none
-    uint16_t cut = 0;  // the serial of the last cut that it has changed after
-    bool folded = true;
-    bool is_known = false;
+  };
+  // One car's day. A listing then sorts cars, and not entries.
+  struct Car {
+    Entry& at(const RowKey& key);  // it adds one that is missing
+
+    std::vector<Entry> entries;      // in key order
+    std::optional<uint64_t> growth;  // of its digest, if that is known
   };
   struct OfShard {
+    const Entry* find(const RowKey& key) const;
+    void keep_what_was_before(Entry& entry, const Row& row, Cut after);
+
     mutable std::mutex mutex;
-    absl::flat_hash_map<RowKey, Totals, RowKeyHash> rows;
+    absl::flat_hash_map<uint64_t, Car> cars;  // by the first word of their keys
     size_t unfolded = 0;
     uint32_t names = 0;
     Cut cut{};
-    uint16_t cut_serial = 0;  // the cuts since the last fold
+    uint8_t cut_serial = 0;                                   // the cuts since the last fold
     absl::flat_hash_map<RowKey, Row, RowKeyHash> before_cut;  // of those entries, if they were unfolded
   };
 
-  static Row row_of(const RowKey& key, const Totals& totals);
-  static bool raise(Totals& totals, const Row& row);
-  static void keep_what_was_before(OfShard& shard, Totals& totals, const Row& row, Cut after);
+  static void each_entry(OfShard& shard, const auto& change);
   void each(const KeyRange& range, const auto& visit) const;
 
   std::array<OfShard, kShards> shards_;

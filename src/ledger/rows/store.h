@@ -10,8 +10,8 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "ledger/homes/membership.h"
-#include "ledger/rows/cut.h"
 #include "ledger/rows/closed_days.h"
+#include "ledger/rows/cut.h"
 
 namespace sidelink::ledger {
 
@@ -23,8 +23,9 @@ struct Listing {
   KeyRange range;
   Level level = Level::kDay;
   size_t limit = 0;
-  std::vector<RowKey> also{};    // at Level::kCar: entries to give beside the live ones, ascending
-  Duration live_for = kLiveFor;  // and for how long an entry that has changed counts as live
+  std::vector<RowKey> also{};     // at Level::kCar: entries to give beside the live ones, ascending
+  Duration live_for = kLiveFor;   // and for how long an entry that has changed counts as live
+  size_t rows_enough = SIZE_MAX;  // and how many such rows end the page
 };
 
 struct Page {

@@ -112,7 +112,8 @@ std::vector<RowKey> LedgerFile::days(const KeyRange& range, const LiveRows* live
   return {keys.begin(), keys.end()};
 }
 
-void LedgerFile::scan(std::span<const KeyRange> ranges, const RowVisitor& visit, const LiveRows* live, Cut before) {
+void LedgerFile::scan(std::span<const KeyRange> ranges, const RowVisitor& visit, const LiveRows* live,
+                      Cut before) {
   if (ranges.empty()) return;
   const KeyRange all{ranges.front().first, ranges.back().last};
   std::vector<Row> logged = live != nullptr ? live->unfolded(all, before) : std::vector<Row>();

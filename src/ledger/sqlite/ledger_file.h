@@ -37,9 +37,10 @@ class LedgerFile {
   Page list(const Listing& listing, const LiveRows::Growth& unfolded = {});
   // One snapshot of these ascending ranges, with the log merged in. If the file's writer is at hand, its
   // `live` rows stand for the log.
-  void scan(std::span<const KeyRange> ranges, const RowVisitor& visit, const LiveRows* live = nullptr, Cut before = {});
+  void scan(std::span<const KeyRange> ranges, const RowVisitor& visit, const LiveRows* live = nullptr,
+            Cut before = {});
   std::vector<Summary> skim(std::span<const KeyRange> ranges, std::span<const Row> legs,
-                            const RowVisitor& visit, const LiveRows& live, Cut before);         // as RowSource's
+                            const RowVisitor& visit, const LiveRows& live, Cut before);  // as RowSource's
   std::vector<RowKey> days(const KeyRange& range, const LiveRows* live = nullptr);  // as RowSource::days()
   // Checks whole car-days against their digests, from `first` on, until about that many rows have been read.
   // Their days' digests are checked too. Gives where to go on, or nothing at the end.

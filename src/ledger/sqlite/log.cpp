@@ -8,7 +8,7 @@ namespace {
 // A batch of an earlier release has whole rows, and begins with a zero.
 constexpr uint8_t kHasNames = 0xff;
 
-using Keys = std::array<absl::flat_hash_map<uint64_t, RowKey>, kShards>;  // by name
+using Keys = std::array<std::vector<std::optional<RowKey>>, kShards>;  // by name
 
 std::vector<Row> get_named_rows(ByteReader& in, Keys& keys) {
   std::vector<Row> rows;
@@ -17,14 +17,16 @@ std::vector<Row> get_named_rows(ByteReader& in, Keys& keys) {
     const uint64_t name = name_and_new / 2;
     if (name_and_new % 2 == 1) {
       named_last = rows.emplace_back(get_fresh_row(in, named_last)).key;
-      keys[named_last.shard()][name] = named_last;
+      auto& of_shard = keys[named_last.shard()];
+      if (name >= of_shard.size()) of_shard.resize(name + 1);
+      of_shard[name] = named_last;
       continue;
     }
     const auto& of_shard = keys[in.get<Shard>()];
-    const auto found = of_shard.find(name);
-    Row row{found == of_shard.end() ? RowKey{} : found->second};
+    const std::optional<RowKey> key = name < of_shard.size() ? of_shard[name] : std::nullopt;
+    Row row{key.value_or(RowKey{})};
     get_totals(in, row);
-    if (found != of_shard.end()) rows.push_back(std::move(row));
+    if (key) rows.push_back(std::move(row));
   }
   return rows;
 }

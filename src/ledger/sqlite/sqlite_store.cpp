@@ -63,7 +63,9 @@ class SqliteStore final : public Store {
     return StoreView(file_).cars(ranges);
   }
   std::vector<Row> changing(const KeyRange& range) const override { return StoreView(file_).changing(range); }
-  std::unique_ptr<RowSource> before(Cut cut) const override { return std::make_unique<StoreView>(file_, cut); }
+  std::unique_ptr<RowSource> before(Cut cut) const override {
+    return std::make_unique<StoreView>(file_, cut);
+  }
 
  private:
   void run();
@@ -150,8 +152,7 @@ void SqliteStore::run() {
     if (last) break;
     const Overdue::Job job = overdue_.begin("tidying the ledger's file");
     file_.write([](Writer& writer) { writer.maintain(); });
-    if (only_saves)
-      std::this_thread::sleep_until(began + (busy ? kSaveSpacingBusy : kSaveSpacing));
+    if (only_saves) std::this_thread::sleep_until(began + (busy ? kSaveSpacingBusy : kSaveSpacing));
   }
   if (options_.last_folds > 0s) file_.write([&](Writer& writer) { writer.fold_all(options_.last_folds); });
   file_.let_readers_in();

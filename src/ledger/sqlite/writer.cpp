@@ -57,8 +57,9 @@ Batch::Batch(std::span<const StoreJob> jobs) {
 Writer::Writer(const std::filesystem::path& path, const std::string& vfs, const FleetMark& fleet,
                Duration fold_age)
     : file_(path, Database::Access::kWrite, vfs, fleet), fold_age_(fold_age), commits_(file_.commits()) {
-  live_.set_time(time_now());
+  live_.set_time(time_now() - kChangingFor);
   file_.read_log([&](uint64_t id, std::span<const Row> rows) {
+    for (const Row& row : rows) live_.prefetch(row.key);
     note_logged(id, rows);
     log_next_ = id + 1;
   });
@@ -112,7 +113,8 @@ ShardSet Writer::due_folds(size_t rows_max) const {
     const std::optional<Unfolded>& unfolded = unfolded_[shard];
     // Shards that were folded in step would also merge their runs all at once.
     // A fold ends its shard's part in a cut, so it waits for that as long again.
-    const Duration age = fold_age_ * (live_.is_cut(shard) ? 2 : 1) - fold_age_ * static_cast<int>(shard % 16) / 40;
+    const Duration age =
+        fold_age_ * (live_.is_cut(shard) ? 2 : 1) - fold_age_ * static_cast<int>(shard % 16) / 40;
     if (unfolded && unfolded->since + age < now) due.emplace_back(unfolded->log_first, shard);
   }
   std::ranges::sort(due);

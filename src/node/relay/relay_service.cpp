@@ -141,12 +141,13 @@ Result<> RelayService::start_core() {
   socket_ = std::move(*socket);
   port_.emplace(machine_.filters, loop_, *socket_);
 
+  inquiry_ = inquire_of_peers(*member_files_.city, member_files_.identity);  // while the store reads its log
   const bool folder_copied = is_copied_folder(config_.member.data);
   auto store = ledger::open_sqlite_store({.folder = config_.member.data,
                                           .vfs = machine_.vfs,
                                           .on_ready = [this] { loop_.post([this] { process_->wake(); }); },
                                           .fleet = member_files_.city->trust.root().key,
- .last_folds = kLastFolds});
+                                          .last_folds = kLastFolds});
   if (!store) return blame(config_.member.file, "data", store.error());
   store_ = std::move(*store);
 
@@ -184,7 +185,6 @@ Result<std::unique_ptr<Workers>> RelayService::open_workers() {
 // Nobody is served before this. Cars' datagrams wait in the socket meanwhile.
 void RelayService::catch_up_on_records() {
   const auto city = std::make_shared<wire::City>(*member_files_.city);
-  inquiry_ = inquire_of_peers(*city, member_files_.identity);
   const auto [trust, peers_heard, cut_short] = inquiry_->findings();
   if (peers_heard == 0 && city->sites.size() > 1)
     spdlog::info("no other relay answers yet, so this one starts with the revocations that it has");
