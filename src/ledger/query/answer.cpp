@@ -1,6 +1,8 @@
 // One home's side of a query.
 #include "ledger/query/bill.h"
+#include "ledger/query/day_lines.h"
 #include "ledger/query/live_legs.h"
+#include "ledger/query/transfer.h"
 
 namespace sidelink::ledger {
 namespace {
@@ -75,6 +77,8 @@ Result<Answer> answer_from(const RowSource& all, const Question& question) {
   const std::unique_ptr<RowSource> earlier =
       question.live_apart && question.cut != Cut{} ? all.before(question.cut) : nullptr;
   const RowSource& store = earlier ? *earlier : all;
+  if (question.is_about_files()) return show_files(store, question);
+  if (question.want == Question::Want::kStated) return answer_from_files(store, question);
   const Result<std::vector<KeyRange>> ranges = ranges_of(store, question);
   if (!ranges) return fail(ranges.error());
   Answer answer;
@@ -121,6 +125,13 @@ Result<Answer> answer_from(const RowSource& all, const Question& question) {
   if (!scanned) return fail(scanned.error());
   if (!answer.car_days.empty()) answer.car_days.back().lines = bill.take();
   return answer;
+}
+
+Result<Answer> answer_or_save(Store& store, const Question& question) {
+  if (!question.writes()) return answer_from(store, question);
+  return (question.want == Question::Want::kPut ? store.save_day(*question.content)
+                                                : store.save(question.rows))
+      .map([] { return Answer{}; });
 }
 
 AskSite ask_store(const RowSource& store, const ShardSet& shards) {

@@ -219,6 +219,8 @@ bool Replica::in_our_epoch(SiteId from, const Message& message, Shard shard) {
   return theirs == ours && ours != kUnknownEpoch;
 }
 
+ShardSet Replica::voting() const { return context_.serving() | context_.unsealed(recovery_.voting_early()); }
+
 // A home that is still catching up stores the write too, and only keeps its vote back.
 void Replica::on_write(SiteIncarnation sender, const Write& packed, EpochNumbers epochs) {
   const SiteId from = sender.site;
@@ -244,8 +246,8 @@ void Replica::on_write(SiteIncarnation sender, const Write& packed, EpochNumbers
       ahead[shard] = number_in(epochs, shard) > context_.layout.epoch(shard).number;
       behind[shard] = number_in(epochs, shard) < context_.layout.epoch(shard).number;
     }
-    const ShardSet taken = shards & ~ahead & ~behind & context_.serving();
-    taken == shards&& shards.any() ? gather_vote(from, id, shards) : send_vote(from, {{id}, taken});
+    const ShardSet taken = shards & ~ahead & ~behind & voting();
+    taken.any() && taken == shards ? gather_vote(from, id, shards) : send_vote(from, {{id}, taken});
     if (from == context_.self) return;
     roster_.tell(from, behind);
     for (const auto& [shard, promise] : context_.record.promises) {
@@ -454,11 +456,11 @@ Result<Answer> Replica::vouch(const Question& question) const {
 
 Result<Answer> Replica::answer(const Question& question) const {
   if (question.cut != Cut{}) cut_asked_ = question.cut;
+  if (question.is_about_files() && !question.writes())
+    return store_.timely().and_then([&] { return answer_from(store_, question); });
   Result<Answer> before = vouch(question);
   if (!before || before->referral) return before;
-  Result<Answer> answer = question.want == Question::Want::kWrite
-                              ? store_.save(question.rows).map([] { return Answer{}; })
-                              : answer_from(store_, question);
+  Result<Answer> answer = answer_or_save(store_, question);
   Result<Answer> after = vouch(question);
   if (!after || after->referral) return after;
   if (names_a_later_life(after->lives,
@@ -474,6 +476,7 @@ LedgerStatus Replica::status() const {
   const ShardSet undecided = roster_.may_count_on_an_earlier_life();
   return {.shards = (context_.at_home | context_.unknown | undecided).count(),
           .shards_caught_up = (context_.caught_up & ~undecided & ~context_.held_back).count(),
+          .shards_voting_early = recovery_.voting_early().count(),
           .peers = peers.size(),
           .peers_reachable = static_cast<size_t>(
               std::ranges::count_if(peers, [&](SiteId site) { return roster_.reachable(site); })),

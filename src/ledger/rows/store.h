@@ -10,8 +10,8 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "ledger/homes/membership.h"
-#include "ledger/rows/closed_days.h"
 #include "ledger/rows/cut.h"
+#include "ledger/rows/day_file.h"
 
 namespace sidelink::ledger {
 
@@ -57,6 +57,7 @@ struct StoreJob {
   Membership membership;
   std::vector<Row> outbox;
   std::optional<uint64_t> generation{};  // if given, a membership is not written to a later one's file
+  std::optional<DayFile> day{};          // only within a store that keeps files: one to take in
 };
 
 struct StoreOutcome {
@@ -88,6 +89,14 @@ class RowSource {
   virtual std::unique_ptr<RowSource> before(Cut /*cut*/) const { return nullptr; }
   // Entries that have just changed, in key order. It is only a hint: any others would give the same bills.
   virtual std::vector<Row> changing(const KeyRange& /*range*/) const { return {}; }
+
+  // The statements of those days that it has as files, ascending. Their rows are among those above.
+  virtual Result<std::vector<DayLabel>> day_files(Shard /*shard*/, Day /*first*/, Day /*last*/) const {
+    return std::vector<DayLabel>();
+  }
+  virtual Result<DayFile> day_file(Shard shard, StreamId statement) const;
+  // For a reader that has met an error in that file.
+  virtual void doubt_day_file(Shard /*shard*/, StreamId /*statement*/) const {}
 };
 
 class Store : public RowSource {
@@ -101,6 +110,8 @@ class Store : public RowSource {
   // Merges rows and syncs them, apart from the order of jobs. It blocks, and it is for queries: any thread
   // may call it.
   virtual Result<> save(std::vector<Row> rows) = 0;
+  // The same for the rows of a day's file, which it checks first.
+  virtual Result<> save_day(Bytes file);
 
   // As it was when the file was last opened. It is empty while there is none to use.
   virtual Membership membership() const = 0;
