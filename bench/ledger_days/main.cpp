@@ -7,6 +7,7 @@
 #include "ledger/query/bill.h"
 #include "ledger/query/packing.h"
 #include "ledger/sqlite/backup.h"
+#include "wire/city_file.h"
 
 namespace sidelink::bench {
 namespace {
@@ -17,6 +18,7 @@ struct Options {
   std::string file;
   uint32_t cars = 4000;
   size_t shards = kShards;
+  ShardSet kept = ~ShardSet();
   int closed_days = 0;
   double streams = 30;
 };
@@ -94,7 +96,8 @@ Result<> write_shard(Shard shard, std::span<const CarId> cars, const Options& op
 Result<> write_all(const Options& options, const RowSink& take) {
   std::vector<std::vector<CarId>> cars(kShards);
   for (uint32_t car = 1; car <= options.cars; ++car) {
-    if (shard_of(CarId{car}) < options.shards) cars[shard_of(CarId{car})].push_back(CarId{car});
+    if (const Shard shard = shard_of(CarId{car}); shard < options.shards && options.kept[shard])
+      cars[shard].push_back(CarId{car});
   }
   uint64_t billed = 0;
   for (size_t shard = 0; shard < kShards; ++shard) {
@@ -115,7 +118,14 @@ int main(int argc, char** argv) {
   app.add_option("--shards", options.shards, "Only the cars of this many shards have bytes");
   app.add_option("--closed-days", options.closed_days, "Before today");
   app.add_option("--streams", options.streams, "Of a car in a day, on average. 30 make 200 entries");
+  std::string city;
+  uint16_t site = 0;
+  app.add_option("--site", site, "Only the cars of its shards have bytes")
+      ->needs(app.add_option("--city", city));
   CLI11_PARSE(app, argc, argv);
+  if (!city.empty())
+    options.kept = sidelink::ledger::layout_of(sidelink::wire::load_city(city).value())
+                       .shards_of(sidelink::SiteId{site});
   const auto written = sidelink::ledger::write_backup(
       options.file, [&](const auto& take) { return sidelink::bench::write_all(options, take); });
   if (!written) fmt::print(stderr, "ledger_days: {}\n", written.error().message);

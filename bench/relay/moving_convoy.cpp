@@ -16,7 +16,10 @@ constexpr Duration kHeardFor = 5s;  // after a stay's last receipt
 class MovingConvoy final : public Convoy {
  public:
   MovingConvoy(const Setup& setup, const wire::Fleet& fleet, const wire::Site& site, const Moves& moves)
-      : Convoy(setup), socket_(setup.socket), stay_mean_(moves.stay_mean) {
+      : Convoy(setup),
+        socket_(setup.socket),
+        stay_mean_(moves.stay_mean),
+        began_with_counts_(moves.counts_held > 0) {
     Leg::Party party{*this, {}, WriterId{entropy_.next()}, day_of(node::Clock().wall())};
     for (size_t car = 0; car < kConvoyCars; ++car) {
       party.identities[car] = identity_of(number_of(car), fleet);
@@ -44,7 +47,8 @@ class MovingConvoy final : public Convoy {
     Usage all = earlier_[position];
     for (const Stay& stay : stays_)
       all = {all.up + stay.leg.reported(position).up, all.down + stay.leg.reported(position).down};
-    return holds_count(position) ? Usage{} : all;
+    if (!holds_count(position)) return all;
+    return began_with_counts_ ? Usage{} : earlier_[position];
   }
 
   uint64_t downlinks_lost(size_t position) const override {
@@ -151,6 +155,7 @@ class MovingConvoy final : public Convoy {
 
   CarSocket& socket_;
   const Duration stay_mean_;
+  const bool began_with_counts_;
   SeededEntropy entropy_{SystemEntropy().next()};
   std::list<Stay> stays_;  // those that close, the current one, and any that is to follow it
   Stay* current_ = nullptr;

@@ -74,15 +74,19 @@ class StreamingCars : public testing::Test {
     run_until([&] {
       return std::ranges::all_of(replicas_, [](const auto& each) { return each->status().ready(); });
     });
+    begun_ = true;
   }
 
+  // Background repair would end a cut.
   void run_until(const std::function<bool()>& done) {
-    for (; !done(); now_ += 100us, std::this_thread::yield()) {
+    for (; !done(); now_ += begun_ ? 10us : 100us, std::this_thread::yield()) {
       for (size_t i = 0; i < replicas_.size(); ++i) {
         replicas_[i]->tick(now_);
         saved_ += replicas_[i]->take_saved().size();
-        for (const Outgoing& message : replicas_[i]->take_messages())
-          replicas_[raw(message.to)]->receive(site(i), message.bytes, now_);
+        for (const Outgoing& message : replicas_[i]->take_messages()) {
+          if (!begun_ || !std::holds_alternative<ListRequest>(decode(message.bytes).value().body))
+            replicas_[raw(message.to)]->receive(site(i), message.bytes, now_);
+        }
       }
     }
   }
@@ -110,6 +114,7 @@ class StreamingCars : public testing::Test {
   std::deque<OpenStore> stores_;
   std::vector<std::unique_ptr<Replica>> replicas_;
   std::vector<uint32_t> cars_;
+  bool begun_ = false;
   uint64_t step_ = 0;
   uint64_t saved_ = 0;
 };
@@ -142,6 +147,17 @@ TEST_F(StreamingCars, ABillIsOfItsOwnMomentAndMovesNoEntry) {
     EXPECT_EQ(questions, 3);
     EXPECT_EQ(rows, 0);
   }
+}
+
+TEST(Cuts, AHomeGivesAllThatAPullHasSeenOfIt) {
+  const ScratchFolder folder;
+  OpenStore store(folder.path());
+  const std::vector rows{to_row(entry_of(1, 5))};
+  ASSERT_TRUE(store.run({.rows = rows, .after = Cut{1}}).ok);
+  EXPECT_THAT(rows_in(*store->before(Cut{1})), testing::IsEmpty());
+  store.run({.kind = StoreJob::Kind::kList, .listing = {shard_range(rows[0].key.shard()), Level::kDay, 9}});
+  ASSERT_TRUE(store.run({.rows = {to_row(entry_of(1, 6))}, .after = Cut{1}}).ok);
+  EXPECT_EQ(rows_in(*store->before(Cut{1})), rows);
 }
 
 }  // namespace

@@ -14,7 +14,7 @@ from pathlib import Path
 CASES = {
     "homes": {
         "N=3 STARTS=2": "NO_CATCH_UP FEWER_VOUCH FEWER_IN_A_COLD_START SOURCE_FORGETS REPLIES_NAME_NO_RUNS "
-                        "NO_WRITE_BACK PAST_THE_COVER",
+                        "NO_WRITE_BACK PAST_THE_COVER PULL_KEEPS_THE_CUT",
         "N=3 STARTS=3": "NO_STARTING_OVER ONLY_PULLS_BRING_NEWS",
         "N=5 STARTS=2": "ANYONE_VOUCHES",
     },

@@ -8,6 +8,7 @@
 
 byte runs = N, sites_used, site[RUNS];
 byte alive = ALL, caught_up = ALL, has;
+byte marked;                   /* have it only by a write after the read's cut, and do not give it */
 byte lost;                     /* sites that count against the cover */
 byte known[RUNS];              /* the later runs that each has on its disk */
 byte merged[RUNS], vouched[RUNS];
@@ -53,6 +54,7 @@ inline pull(r, from) {
     WHEN((known[from] & ~known[r]) && !NO_STARTING_OVER, merged[r] = 0);
     known[r] = known[r] | known[from];
     WHEN(IN(has, from), ADD(has, r));
+    WHEN(!PULL_KEEPS_THE_CUT, DROP(marked, r));
     ADD(merged[r], site[from]);
     WHEN(IN(caught_up, from) || ANYONE_VOUCHES, ADD(vouched[r], from));
     sites_of(BIT(from), known[r]);
@@ -71,7 +73,7 @@ inline pull(r, from) {
 /* A read that meets the row does no harm, so only the others are followed. Writing back is a write. */
 inline reply(unused, r) {
   d_step {
-    IN(alive & caught_up, r) && !IN(replied, r) && !(promised && IN(has, r));
+    IN(alive & caught_up, r) && !IN(replied, r) && !(promised && IN(has & ~marked, r));
     printf("run %d replies, to a read: %d\n", r, promised);
     WHEN(!promised, ADD(has, r));
     ADD(replied, r);
@@ -86,6 +88,15 @@ inline reply(unused, r) {
   }
 }
 
+/* The row is sent again, after the read has begun. */
+inline write_after_cut(unused, r) {
+  d_step {
+    promised && IN(alive & ~has, r);
+    printf("run %d has the row after the cut\n", r);
+    ADD(has, r); ADD(marked, r)
+  }
+}
+
 #define EACH_RUN(step, x) EACH(step, x) :: step(x, N) :: step(x, N + 1) :: step(x, RUNS - 1)
 
 active proctype shard() {
@@ -95,6 +106,9 @@ end:
   EACH(start, true)
   EACH(start, false)
   EACH_RUN(reply, 0)
+#if N == 3 && STARTS == 2 /* five homes would take minutes */
+  EACH_RUN(write_after_cut, 0)
+#endif
   EACH_RUN(pull, N)
   EACH_RUN(pull, N + 1)
 #if STARTS > 2

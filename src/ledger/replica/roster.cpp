@@ -150,10 +150,11 @@ bool Roster::on_hello(SiteId from, const Message& message, const Hello& hello) {
   const bool had_met_all = context_.all_met;
   const ShardSet was_agreed = agreed(peer);
   const bool outdated = message.incarnation != peer.incarnation;
-  // One whose file cannot be read has no more to say, however often it is answered.
   const bool has_heard_us = hello.known == context_.incarnation && !hello.deaf && hello.ledger;
   const bool knows_us = has_heard_us && hello.more;
-  const bool reply = outdated || !has_heard_us || peer.layout != message.layout ||
+  // Two relays whose files cannot be used have no more to say, however often they answer each other.
+  const bool is_all = knows_us || (has_heard_us && context_.disk_failing());
+  const bool reply = outdated || !is_all || peer.layout != message.layout ||
                      context_.now - peer.heard >= kSilenceMax || (hello.watching && !watches_.contains(from));
   peer.has_spoken = true;
   if (!outdated) {

@@ -6,6 +6,8 @@
 //
 // Whatever was acknowledged before the command began was sent before the id existed. So a home may include
 // any marked write, or know nothing of the cut: that only makes homes differ, as they would without it.
+// It must include those that a pull has seen, since the pull takes them for the older rows that it has
+// missed.
 #pragma once
 
 #include "base/time.h"

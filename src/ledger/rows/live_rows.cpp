@@ -178,6 +178,11 @@ LiveRows::Growth LiveRows::growth(const KeyRange& range, const Find& find, bool 
   return growth;
 }
 
+void LiveRows::end_cut(Shard shard) {
+  const std::scoped_lock lock(shards_[shard].mutex);
+  shards_[shard].cut = {};
+}
+
 void LiveRows::note_folded(Shard number) {
   OfShard& shard = shards_[number];
   const std::scoped_lock lock(shard.mutex);

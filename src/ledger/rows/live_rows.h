@@ -40,6 +40,7 @@ class LiveRows {
   };
   Growth growth(const KeyRange& range, const Find& find, bool with_rows);  // within one shard
   void note_folded(Shard shard);
+  void end_cut(Shard shard);  // all that it has by now counts as older
   void note_changed_in_tables(std::span<const Row> rows);
   void doubt_tables();
 

@@ -148,6 +148,8 @@ void Writer::fold_all(Duration time_max) {
 
 Page Writer::list(const Listing& listing) {
   const KeyRange& range = listing.range;
+  // A pull copies nothing that a later write has brought already, so that write must now stand for it.
+  if (range.first.section() == Section::kEntries) live_.end_cut(range.first.shard());
   LiveRows::Growth unfolded;
   if (listing.level <= Level::kCar) {
     const KeyRange whole{branch(range.first, listing.level).first, branch(range.last, listing.level).last};
