@@ -55,7 +55,7 @@ def make(options: argparse.Namespace) -> None:
                         sites.name], check=True, stdout=subprocess.DEVNULL)
     for site in range(len(options.hosts)):
         config = options.fleet / f"relay-{site}.toml"
-        config.write_text(f'http = "127.0.0.1:{HTTP_PORT}"\nquery_listen = "0.0.0.0:{7400 + site}"\n'
+        config.write_text(f'http = "127.0.0.1:{HTTP_PORT + site}"\nquery_listen = "0.0.0.0:{7400 + site}"\n'
                           f"heal_after_s = {HEAL_AFTER_S}\nworkers = 2\n"
                           + re.sub(r"(?m)^http = .*", "", config.read_text()))
 
@@ -84,11 +84,11 @@ def seed(options: argparse.Namespace) -> None:
         backup.unlink()
 
 
-def sample(relay: int) -> dict[str, Any]:
+def sample(site: int, relay: int) -> dict[str, Any]:
     row: dict[str, Any] = {"machine": [int(ticks) for ticks in Path("/proc/stat").read_text().split()[1:9]]}
     process = Path(f"/proc/{relay}")
     try:
-        with urllib.request.urlopen(f"http://127.0.0.1:{HTTP_PORT}/metrics", timeout=2) as page:
+        with urllib.request.urlopen(f"http://127.0.0.1:{HTTP_PORT + site}/metrics", timeout=2) as page:
             metrics = re.findall(r"(?m)^sidelink_relay_(\S+) (\S+)$", page.read().decode())
         row["metrics"] = {name: float(value) for name, value in metrics if float(value)}
         row["memory_kb"] = int(re.findall(r"VmRSS:\s*(\d+)", (process / "status").read_text())[0])
@@ -136,7 +136,7 @@ def run_site(options: argparse.Namespace) -> None:
             restarts = now >= away_at + AWAY_S
             if restarts:
                 relay, away_at = start_relay(), start + 1e9
-            row = sample(relay.pid) | {"t": round(time.time() - start, 2), "restarts": restarts}
+            row = sample(site, relay.pid) | {"t": round(time.time() - start, 2), "restarts": restarts}
             print(json.dumps(row), file=samples)
             ready = bool(row.get("metrics", {}).get("ready")) or relay.poll() is not None
             time.sleep(1 - time.time() % 1 if ready else 0.1)

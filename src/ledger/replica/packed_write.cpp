@@ -54,7 +54,8 @@ void WriteUnpacker::remember(KeyNumber number, const RowKey& key) {
     keys_.clear();
     first_ = number;
   }
-  if (number < first_) return;
+  if (number < first_ && first_ - number > kGapMax) return;
+  for (; number < first_; --first_) keys_.emplace_front();  // another write has overtaken this one
   if (number - first_ >= keys_.size()) keys_.resize(number - first_ + 1);
   if (key.section() == Section::kEntries) keys_[number - first_] = key;
 }
