@@ -36,7 +36,8 @@ LAST_S = 60  # and outlast them
 LOAD_CORES = 2
 # What real cars send, as in bench/relay/capacity.py.
 TRAFFIC = ("--rounds-per-s=1.39 --report-share=0.86 --feedback-per-s=0.8 --repairs-per-s=5 "
-           "--repair-packets=2.18 --repair-receivers=1.38 --released-share=0.13 --handoff-s=7 --cars-per-s=1500").split()
+           "--repair-packets=2.18 --repair-receivers=1.38 --released-share=0.13 "
+           "--handoff-s=7 --cars-per-s=1500").split()
 
 
 def sleep_until(moment: float) -> None:

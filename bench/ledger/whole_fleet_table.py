@@ -77,14 +77,15 @@ def print_faults(samples: dict[int, list[Row]], lost: list[int], heals_at: float
     ready = metric("ready")
     print_spread("ready after its start, s",
                  (first_time(rows, -999, ready) - rows[0]["t"] for rows in samples.values()))
-    print_spread("ready after 10 s away, s", (first_time(rows, row["t"], ready) - row["t"]
-                                              for rows in samples.values() for row in rows if row["restarts"]))
+    print_spread("ready after 10 s away, s", (
+        first_time(rows, row["t"], ready) - row["t"]
+        for rows in samples.values() for row in rows if row["restarts"]))
     shards = metric("ledger_shards_caught_up")
     left = [[row for row in rows if "metrics" in row] for site, rows in samples.items() if site not in lost]
     print("homes that vote in the end:", sum(shards(rows[-1]) for rows in left), "of", HOMES * SHARDS)
     print_spread("has all its shards once healing has begun, s", (
-        max((row["t"] + 1 - heals_at for row in rows if row["t"] > heals_at and shards(row) != shards(rows[-1])),
-            default=0) for rows in left))
+        max([0, *(row["t"] + 1 - heals_at for row in rows if shards(row) != shards(rows[-1]))])
+        for rows in left))
 
 
 def print_commands(results: Path, spans: list[tuple[float, float]]) -> bool:

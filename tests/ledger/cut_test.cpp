@@ -155,7 +155,8 @@ TEST(Cuts, AHomeGivesAllThatAPullHasSeenOfIt) {
   const std::vector rows{to_row(entry_of(1, 5))};
   ASSERT_TRUE(store.run({.rows = rows, .after = Cut{1}}).ok);
   EXPECT_THAT(rows_in(*store->before(Cut{1})), testing::IsEmpty());
-  store.run({.kind = StoreJob::Kind::kList, .listing = {shard_range(rows[0].key.shard()), Level::kDay, 9}});
+  store.run({.kind = StoreJob::Kind::kList,
+             .listing = {.range = shard_range(rows[0].key.shard()), .limit = 9, .compared = true}});
   ASSERT_TRUE(store.run({.rows = {to_row(entry_of(1, 6))}, .after = Cut{1}}).ok);
   EXPECT_EQ(rows_in(*store->before(Cut{1})), rows);
 }

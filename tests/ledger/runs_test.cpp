@@ -163,5 +163,28 @@ TEST(RecentEntries, ASaveLateInTheDayWritesAboutAsMuchAsTheFirst) {
   EXPECT_LT(bytes_written(40), 2 * bytes_written(0));
 }
 
+TEST(Listings, ManyAtOnceGiveWhatEachGivesAloneAndSoAfterARestart) {
+  const ScratchFolder folder;
+  std::optional<Writer> writer(std::in_place, folder / "ledger.db", "");
+  for (const uint64_t up : {5, 9}) {
+    std::vector<Row> rows;
+    for (uint32_t i = 0; i < 20'000; ++i) rows.push_back(to_row(entry_of(i % 3000, up + i % 7, 1, i / up)));
+    normalize(rows);
+    writer->perform(
+        std::array{StoreJob{.kind = up == 5 ? StoreJob::Kind::kCopy : StoreJob::Kind::kSave, .rows = rows}});
+  }
+  std::vector<StoreJob> jobs(kShards, {.kind = StoreJob::Kind::kList});
+  for (size_t shard = 0; shard < kShards; ++shard)
+    jobs[shard].listing = {shard_range(shard), Level::kCar, 999};
+  const std::vector<StoreOutcome> together = writer->perform(jobs);
+  writer.emplace(folder / "ledger.db", "");
+  for (size_t shard = 0; shard < kShards; ++shard) {
+    const Page alone = writer->perform(std::span(jobs).subspan(shard, 1)).at(0).page;
+    ASSERT_FALSE(alone.rows.empty());
+    ASSERT_EQ(together[shard].page.summaries, alone.summaries);
+    ASSERT_TRUE(std::ranges::equal(together[shard].page.rows, alone.rows, {}, &Row::key, &Row::key));
+  }
+}
+
 }  // namespace
 }  // namespace sidelink::ledger

@@ -15,6 +15,7 @@ namespace {
 constexpr uint64_t kSlicesAtOnce = 12;
 // With one line for each car and day, a shard's answer for this long is small.
 constexpr std::chrono::days kShortPeriod{62};
+constexpr uint64_t kLightLines = 4;     // so many such lines count as one in flight, if they were weighed
 constexpr uint64_t kCarsGuessed = 100;  // in a shard that is not weighed
 
 struct Slice {
@@ -177,9 +178,11 @@ Result<> read_bill_in_slices(const Layout& layout, const Filter& filter, const G
     for (const Slice& slice : slices) {
       question.filter.car_first = slice.first;
       question.filter.car_last = slice.last;
-      const Result<> done = slice.weighed && slice.lines > slice_lines
-                                ? read_day_by_day(layout, question, ask, slice_lines, read)
-                                : read(question, slice.lines);
+      const Result<> done =
+          slice.weighed && slice.lines > slice_lines
+              ? read_day_by_day(layout, question, ask, slice_lines, read)
+              : read(question,
+                     slice.lines / (slice.weighed && has_one_line_a_day(question) ? kLightLines : 1));
       if (!done) return fail(done.error());
     }
     return slices.size() > 1 ? whole.check_again(layout, shard, ask) : Result<>();

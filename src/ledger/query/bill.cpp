@@ -141,8 +141,9 @@ void Bill::add(const BillLine& line) {
   if (grouping_.site) group.site = line.site;
   if (grouping_.month) group.day = first_of_month(line.day);
   if (grouping_.day) group.day = line.day;
-  add_figures(lines_.try_emplace({group.car, group.day, group.stream, group.site}, group).first->second,
-              line);
+  add_figures(
+      lines_.try_emplace(lines_.end(), {group.car, group.day, group.stream, group.site}, group)->second,
+      line);
 }
 
 std::vector<BillLine> Bill::take() {

@@ -25,6 +25,8 @@ constexpr size_t kCarDaysAtFirst = 4;
 
 constexpr size_t kDifferingMany = 20;  // which would take over two batches
 
+constexpr size_t kDifferingPartsAtOnce = 8;
+
 constexpr int kHopsMax = 4;
 constexpr size_t kOthersHeard = 3;
 constexpr size_t kOthersTriedMin = 16;
@@ -212,12 +214,24 @@ Result<> read_car_days(const Layout& layout, const Question& question, const Ask
   const auto write_back = [&] { return write_rows(layout, question.shard, joined.unheld, ask); };
   Aside<Result<>> held(layout.asks_at_once && !joined.unheld.empty() && !joined.differing.empty(),
                        write_back);
-  return merge_rows(layout, question, joined.differing, ask,
-                    [&](const std::vector<Row>& rows) {
-                      for (const Row& row : rows) merged(row);
-                      return Result<>{};
-                    })
-      .and_then([&] { return held.get(); });
+  std::mutex mutex;
+  const RowSink take = [&](const std::vector<Row>& rows) {
+    const std::scoped_lock lock(mutex);
+    for (const Row& row : rows) merged(row);
+    return Result<>{};
+  };
+  const size_t at_once = layout.asks_at_once && question.live_apart ? kDifferingPartsAtOnce : 1;
+  const size_t share = std::max(kCarDaysAtFirst, (joined.differing.size() + at_once - 1) / at_once);
+  std::vector<Aside<Result<>>> parts;
+  for (std::span<const RowKey> left = joined.differing; !left.empty();) {
+    const std::span<const RowKey> part = left.first(std::min(left.size(), share));
+    left = left.subspan(part.size());
+    parts.emplace_back(!parts.empty(), [&, part] { return merge_rows(layout, question, part, ask, take); });
+  }
+  for (Aside<Result<>>& part : parts) {
+    if (Result<> read = part.get(); !read) return read;
+  }
+  return held.get();
 }
 
 Result<> merge_batch(const Layout& layout, const Question& question, const AskSite& ask, const RowSink& take,

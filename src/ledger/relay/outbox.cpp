@@ -38,9 +38,11 @@ constexpr size_t kTakenOnMax = 500'000;
 
 Outbox::Outbox(Replica& replica, const std::vector<Row>& kept, size_t held_max)
     : replica_(replica), held_max_(held_max) {
+  waiting_.reserve(kShards);
+  while (waiting_.size() < kShards) waiting_.emplace_back(&pool_);
   for (const Row& row : kept) {
     hold(row, kLongAgo).on_disk = true;
-    if (shards_[row.key.shard()].waiting == kOutboxShardRows) set_shelved(row.key.shard(), 1, row.key);
+    if (waiting_[row.key.shard()].size() == kOutboxShardRows) set_shelved(row.key.shard(), 1, row.key);
   }
 }
 
@@ -55,7 +57,7 @@ Instant Outbox::lags_after(Shard shard) const {
 size_t Outbox::shards_stalled() const {
   size_t count = 0;
   for (size_t shard = 0; shard < kShards; ++shard)
-    count += stalled(shard, last_round_) && shards_[shard].waiting > 0 ? 1 : 0;
+    count += stalled(shard, last_round_) && !waiting_[shard].empty() ? 1 : 0;
   return count;
 }
 
@@ -66,16 +68,23 @@ void Outbox::submit(relay::Submission submission, Instant now) {
   for (const LedgerEntry& entry : submission.entries) add(to_row(entry), now);
 }
 
+Outbox::Waiting* Outbox::find(const RowKey& key) {
+  const auto found = waiting_[key.shard()].find(key);
+  return found == waiting_[key.shard()].end() ? nullptr : &found->second;
+}
+
+void Outbox::let_go_of(const RowKey& key) { waiting_count_ -= waiting_[key.shard()].erase(key); }
+
 Outbox::Waiting& Outbox::hold(const Row& row, Instant now) {
-  const auto [found, is_new] = waiting_.try_emplace(row.key, Waiting{row});
-  shards_[row.key.shard()].waiting += is_new ? 1 : 0;
+  const auto [found, is_new] = waiting_[row.key.shard()].try_emplace(row.key, Waiting{row});
+  waiting_count_ += is_new ? 1 : 0;
   merge(found->second.row, row);
   found->second.added = now;
   return found->second;
 }
 
 void Outbox::add(const Row& row, Instant now) {
-  if (waiting_.size() >= held_max_ && !waiting_.contains(row.key)) {
+  if (waiting_count_ >= held_max_ && find(row.key) == nullptr) {
     ++refused_;
     return;
   }
@@ -95,21 +104,34 @@ void Outbox::plan_to_keep(Waiting& waiting, Instant now) {
 }
 
 size_t Outbox::sendable() const {
-  return std::min({due_.size(), kRoundEntriesFull, kInFlightMax - std::min(in_flight_.size(), kInFlightMax)});
+  return std::min({due_.size(), kRoundEntriesFull, kInFlightMax - std::min(in_flight_count_, kInFlightMax)});
 }
 
 void Outbox::send_due(Instant now) {
   for (size_t left = sendable(); left > 0; --left, due_.pop_front()) {
-    const auto found = waiting_.find(due_.front());
-    if (found != waiting_.end() && std::exchange(found->second.due, false) &&
-        !stalled(found->first.shard(), now))
-      send(found->second, now);
+    Waiting* found = find(due_.front());
+    if (found != nullptr && std::exchange(found->due, false) && !stalled(found->row.key.shard(), now))
+      send(*found, now);
   }
 }
 
 void Outbox::await(InFlight what) {
   replica_.submit_rows(ticket_next_, what.report != 0 ? std::span(what.unsaved) : std::span(&what.row, 1));
-  in_flight_.try_emplace(in_flight_.end(), ticket_next_++)->second = std::move(what);
+  in_flight_.emplace_back(std::move(what));
+  ++in_flight_count_;
+  ++ticket_next_;
+}
+
+std::optional<Outbox::InFlight> Outbox::take_in_flight(Ticket ticket) {
+  const size_t place = ticket - (ticket_next_ - in_flight_.size());
+  if (place >= in_flight_.size()) {
+    auto late = late_.extract(ticket);
+    return late ? std::optional(std::move(late.mapped())) : std::nullopt;
+  }
+  std::optional<InFlight> taken = std::exchange(in_flight_[place], std::nullopt);
+  in_flight_count_ -= taken ? 1 : 0;
+  while (!in_flight_.empty() && !in_flight_.front()) in_flight_.pop_front();
+  return taken;
 }
 
 void Outbox::send(Waiting& waiting, Instant now) {
@@ -123,8 +145,8 @@ void Outbox::send(Waiting& waiting, Instant now) {
 // A report also tells a stalled shard that has nothing else waiting whether it may go on.
 void Outbox::send(Report report, Instant now) {
   const Row first{report.entries.front().key};
-  if (in_flight_.size() >= 2 * kInFlightMax ||
-      (stalled(first.key.shard(), now) && shards_[first.key.shard()].waiting > 0))
+  if (in_flight_count_ >= 2 * kInFlightMax ||
+      (stalled(first.key.shard(), now) && !waiting_[first.key.shard()].empty()))
     return take_on(report.entries, now);
   await({now, report.ticket, first, std::move(report.entries)});
 }
@@ -138,9 +160,9 @@ void Outbox::take_on(std::span<const Row> reported, Instant now) {
 }
 
 void Outbox::give_up_on_late(Instant now) {
-  for (; !in_flight_.empty(); in_flight_.erase(in_flight_.begin())) {
-    auto& [ticket, oldest] = *in_flight_.begin();
-    if (now - oldest.sent < kRetryAfter) break;
+  while (!in_flight_.empty() && now - in_flight_.front().value().sent >= kRetryAfter) {
+    const Ticket ticket = ticket_next_ - in_flight_.size();
+    InFlight oldest = take_in_flight(ticket).value();
     take_on(std::exchange(oldest.unsaved, {}), now);
     late_.emplace_hint(late_.end(), ticket, std::move(oldest));
   }
@@ -149,13 +171,14 @@ void Outbox::give_up_on_late(Instant now) {
 
 size_t Outbox::retry(Shard shard, size_t count_max, Instant now) {
   ShardState& state = shards_[shard];
-  if (state.waiting == 0) return 0;
+  auto& waiting = waiting_[shard];
+  if (waiting.empty()) return 0;
   const Duration patience = std::max(kRetryAfter, 2 * replica_.write_patience());
   size_t count = 0;
-  auto next = waiting_.upper_bound(state.retried_last);
-  for (size_t seen = 0; seen < std::min(state.waiting, count + kPassedMax) && count < count_max;
+  auto next = waiting.upper_bound(state.retried_last);
+  for (size_t seen = 0; seen < std::min(waiting.size(), count + kPassedMax) && count < count_max;
        ++seen, ++next) {
-    if (next == waiting_.end() || next->first.shard() != shard) next = waiting_.lower_bound(RowKey{{shard}});
+    if (next == waiting.end()) next = waiting.begin();
     state.retried_last = next->first;
     if (next->second.due || now - next->second.sent < patience) continue;
     next->second.retried = true;
@@ -193,11 +216,11 @@ void Outbox::write_to_disk(Instant now) {
   for (; !keep_queue_.empty() && now >= keep_queue_.front().first && to_keep.size() < kKeptMax &&
          *unwritten_ < kUnwrittenMax;
        keep_queue_.pop_front()) {
-    const auto found = waiting_.find(keep_queue_.front().second);
-    if (found == waiting_.end() || now < found->second.keep_at) continue;
-    found->second.keep_at = kNever;
-    found->second.on_disk = true;
-    to_keep.push_back(found->second.row);
+    Waiting* found = find(keep_queue_.front().second);
+    if (found == nullptr || now < found->keep_at) continue;
+    found->keep_at = kNever;
+    found->on_disk = true;
+    to_keep.push_back(found->row);
   }
   if (to_keep.empty()) return;
   // They count until the continuation is gone, since it is not called if the store's file is lost.
@@ -207,8 +230,7 @@ void Outbox::write_to_disk(Instant now) {
   const auto if_failed = [this, counted, rows = to_keep](StoreOutcome& outcome) {
     if (outcome.ok) return;
     for (const Row& row : rows) {
-      const auto found = waiting_.find(row.key);
-      if (found != waiting_.end()) plan_to_keep(found->second, last_round_);
+      if (Waiting* found = find(row.key)) plan_to_keep(*found, last_round_);
     }
   };
   replica_.use_store({.kind = StoreJob::Kind::kKeep, .outbox = std::move(to_keep)}, if_failed);
@@ -228,24 +250,19 @@ void Outbox::recall_all() {
 
 // They are written once more, since the file that they were kept in may have been lost.
 void Outbox::shelve(Shard shard, Instant now) {
-  const size_t excess = std::min(shards_[shard].waiting - kOutboxShardRows, kKeptMax);
+  const size_t excess = std::min(waiting_[shard].size() - kOutboxShardRows, kKeptMax);
   std::vector<Row> rows;
-  for (auto next = waiting_.lower_bound(RowKey{{shard}});
-       next != waiting_.end() && next->first.shard() == shard && rows.size() < excess; ++next) {
+  for (auto next = waiting_[shard].begin(); next != waiting_[shard].end() && rows.size() < excess; ++next) {
     if (next->second.added + kShelveAfter < now) rows.push_back(next->second.row);
   }
   if (rows.empty()) return;
   const auto let_go = [this, shard, rows, job = tending_](StoreOutcome& outcome) {
     if (!outcome.ok) return;
-    ShardState& state = shards_[shard];
-    const size_t before = state.waiting;
+    const size_t before = waiting_count_;
     for (const Row& row : rows) {
-      const auto found = waiting_.find(row.key);
-      if (found == waiting_.end() || found->second.row != row) continue;
-      waiting_.erase(found);
-      --state.waiting;
+      if (const Waiting* found = find(row.key); found != nullptr && found->row == row) let_go_of(row.key);
     }
-    set_shelved(shard, state.shelved + before - state.waiting, shard_range(shard).first);
+    set_shelved(shard, shards_[shard].shelved + before - waiting_count_, shard_range(shard).first);
   };
   replica_.use_store({.kind = StoreJob::Kind::kKeep, .outbox = std::move(rows)}, let_go);
 }
@@ -256,10 +273,10 @@ void Outbox::recall(Shard shard) {
     if (!outcome.ok) return;
     const ShardState& state = shards_[shard];
     const std::vector<Row>& rows = outcome.page.rows;
-    const size_t before = state.waiting;
+    const size_t before = waiting_count_;
     for (const Row& row : rows) hold(row, last_round_).on_disk = true;
     if (rows.size() < kRecalledMax) return set_shelved(shard, 0, std::nullopt);
-    const size_t left = state.shelved - std::min(state.shelved, state.waiting - before);
+    const size_t left = state.shelved - std::min(state.shelved, waiting_count_ - before);
     set_shelved(shard, std::max<size_t>(left, 1), rows.back().key);
   };
   replica_.use_store({.kind = StoreJob::Kind::kRecall, .listing = listing}, take);
@@ -267,21 +284,24 @@ void Outbox::recall(Shard shard) {
 
 // The shards take turns, with one job at a time.
 void Outbox::tend_shelf(Instant now) {
-  if (tending_.use_count() > 1 || (shards_to_recall_ == 0 && waiting_.size() <= kOutboxShardRows)) return;
+  if (tending_.use_count() > 1 || (shards_to_recall_ == 0 && waiting_count_ <= kOutboxShardRows)) return;
   for (size_t step = 0; step < kShards; ++step) {
     const ShardState& state = shards_[++tended_last_];
-    if (state.waiting > kOutboxShardRows) return shelve(tended_last_, now);
-    if (state.recall_from && state.waiting + kRecalledMax <= kOutboxShardRows) return recall(tended_last_);
+    const size_t waiting = waiting_[tended_last_].size();
+    if (waiting > kOutboxShardRows) return shelve(tended_last_, now);
+    if (state.recall_from && waiting + kRecalledMax <= kOutboxShardRows) return recall(tended_last_);
   }
 }
 
 void Outbox::hurry(Instant now) {
   hurried_ = true;
   for (const Report& report : std::exchange(reports_, {})) take_on(report.entries, now);
-  for (auto& [ticket, sent] : in_flight_) take_on(std::exchange(sent.unsaved, {}), now);
+  for (std::optional<InFlight>& sent : in_flight_) {
+    if (sent) take_on(std::exchange(sent->unsaved, {}), now);
+  }
 }
 
-bool Outbox::all_kept() const { return waiting_.empty() || (keep_queue_.empty() && *unwritten_ == 0); }
+bool Outbox::all_kept() const { return waiting_count_ == 0 || (keep_queue_.empty() && *unwritten_ == 0); }
 
 void Outbox::tick(Instant now) {
   if (now < next_wakeup()) return;
@@ -303,25 +323,24 @@ void Outbox::tick(Instant now) {
 Instant Outbox::next_wakeup() const {
   if (sendable() + reports_.size() >= kRoundEntriesFull) return kLongAgo;
   if (urgent_ || hurried_) return std::min(sent_at_ + kUrgentInterval, last_round_ + kRoundInterval);
-  const bool idle = waiting_.empty() && reports_.empty() && to_forget_.empty() && in_flight_.empty() &&
+  const bool idle = waiting_count_ == 0 && reports_.empty() && to_forget_.empty() && in_flight_.empty() &&
                     shards_to_recall_ == 0;
   return idle ? kNever : last_round_ + kRoundInterval;
 }
 
 void Outbox::stop_waiting(const Row& row) {
-  const auto found = waiting_.find(row.key);
-  if (found == waiting_.end() || found->second.row != row) return;
-  if (found->second.on_disk) to_forget_.push_back(row);
-  waiting_.erase(found);
-  --shards_[row.key.shard()].waiting;
+  const Waiting* found = find(row.key);
+  if (found == nullptr || found->row != row) return;
+  if (found->on_disk) to_forget_.push_back(row);
+  let_go_of(row.key);
 }
 
 std::vector<Ticket> Outbox::take_saved() {
   std::vector<Ticket> reports;
   for (const Ticket ticket : replica_.take_saved()) {
-    const auto found = (late_.contains(ticket) ? late_ : in_flight_).extract(ticket);
+    const std::optional<InFlight> found = take_in_flight(ticket);
     if (!found) continue;
-    const InFlight& answered = found.mapped();
+    const InFlight& answered = *found;
     retries_saved_ += answered.retry ? 1 : 0;
     shards_[answered.row.key.shard()].unanswered_since = unanswered_since_ = kNever;
     answered.report != 0 ? reports.push_back(answered.report) : stop_waiting(answered.row);

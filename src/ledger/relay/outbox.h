@@ -20,8 +20,6 @@
 //          after 10 s, only every 500 ms
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <map>
 #include <memory_resource>
 
@@ -46,10 +44,10 @@ class Outbox {
 
   // A shelved entry that comes again is counted twice for a while. Those that an earlier run shelved count as
   // one for each shard, until they are recalled.
-  size_t entries_waiting() const { return waiting_.size() + shelved_; }
-  size_t entries_in_memory() const { return waiting_.size(); }
+  size_t entries_waiting() const { return waiting_count_ + shelved_; }
+  size_t entries_in_memory() const { return waiting_count_; }
   // What room is left is for the sessions that have begun.
-  bool nearly_full() const { return waiting_.size() >= held_max_ - held_max_ / 8; }
+  bool nearly_full() const { return waiting_count_ >= held_max_ - held_max_ / 8; }
   uint64_t entries_refused() const { return refused_; }
   size_t shards_stalled() const;
   // No majority has lately taken a total of that car's shard, or of any, though one was sent.
@@ -67,7 +65,6 @@ class Outbox {
     bool retried = false;      // and only because it was not saved in time
   };
   struct ShardState {
-    size_t waiting = 0;  // in memory
     size_t shelved = 0;
     std::optional<RowKey> recall_from;  // the disk may have entries from here on that memory lacks
     RowKey retried_last;
@@ -87,6 +84,9 @@ class Outbox {
   };
 
   bool stalled(Shard shard, Instant now) const;
+  Waiting* find(const RowKey& key);
+  void let_go_of(const RowKey& key);
+  std::optional<InFlight> take_in_flight(Ticket ticket);
   Waiting& hold(const Row& row, Instant now);
   void add(const Row& row, Instant now);
   void make_due(Waiting& waiting);
@@ -111,22 +111,17 @@ class Outbox {
   const size_t held_max_;
   // Entries come and go in rounds, which are too large for the allocator's quick path.
   std::pmr::unsynchronized_pool_resource pool_;
-#ifdef __SANITIZE_ADDRESS__
-  // Abseil's tree leaves the nodes that it frees poisoned, and a pool would hand them out again like that.
-  std::pmr::memory_resource* tree_memory_ = std::pmr::new_delete_resource();
-#else
-  std::pmr::memory_resource* tree_memory_ = &pool_;
-#endif
-  absl::btree_map<RowKey, Waiting, std::less<>,
-                  std::pmr::polymorphic_allocator<std::pair<const RowKey, Waiting>>>
-      waiting_{tree_memory_};
+  // A tree for each shard is shallow.
+  std::vector<std::pmr::map<RowKey, Waiting>> waiting_;
+  size_t waiting_count_ = 0;
   std::array<ShardState, kShards> shards_;
   std::pmr::deque<RowKey> due_{&pool_};  // to be sent, in this order
   std::vector<Report> reports_;
   std::pmr::deque<std::pair<Instant, RowKey>> keep_queue_{&pool_};  // by Waiting::keep_at
   std::vector<Row> to_forget_;
   std::shared_ptr<size_t> unwritten_ = std::make_shared<size_t>();  // rows that the store has yet to keep
-  std::pmr::map<Ticket, InFlight> in_flight_{&pool_};
+  std::pmr::deque<std::optional<InFlight>> in_flight_{&pool_};  // the last tickets. The first is unanswered
+  size_t in_flight_count_ = 0;
   std::pmr::map<Ticket, InFlight> late_{&pool_};  // they take no room from others, but an answer still counts
   size_t shelved_ = 0;
   size_t shards_to_recall_ = 0;

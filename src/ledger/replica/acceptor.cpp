@@ -244,9 +244,15 @@ void Acceptor::on_vote(SiteId from, Incarnation incarnation, Vote vote) {
 }
 
 void Acceptor::count_vote(Round& round, const Part& part) {
+  const Slot* judged = nullptr;  // a shard's neighbours mostly went in the same writes
+  bool is_saved = false;
   for (const uint16_t index : part.slots) {
     Slot& slot = round.slots[index];
-    if (!slot.submission || !has_majority(round, slot)) continue;
+    if (!slot.submission) continue;
+    if (judged == nullptr || judged->parts != slot.parts || judged->row.key.shard() != slot.row.key.shard())
+      is_saved = has_majority(round, slot);
+    judged = &slot;
+    if (!is_saved) continue;
     if (--slot.submission->unsaved == 0) saved_.push_back(slot.submission->ticket);
     slot.submission.reset();
     --round.slots_open;

@@ -104,6 +104,7 @@ class Context {
   std::vector<Incarnation> lives_witnessed() const;
 
   void note_cut(Cut heard);  // one that is new takes the place of the last
+  bool cut_is_in_use() const { return cut() != Cut{} && now < std::max(cut_began_, cut_asked) + kCutIdleMax; }
   Cut cut() const { return now < cut_began_ + kCutLife ? cuts_.back() : Cut{}; }
 
   uint64_t generation() const { return generation_; }
@@ -139,6 +140,7 @@ class Context {
   std::function<WallTime(Instant)> wall = [](Instant) { return WallTime{}; };  // only for its hellos
   std::function<void(const Errand&)> errand_driver;
   Instant now = kLongAgo;
+  Instant cut_asked = kLongAgo;  // when a question last named one
   Counters counters;
   std::vector<Outgoing> outbox;
   std::deque<Message> loopback;  // to itself, as a home of what it accepted

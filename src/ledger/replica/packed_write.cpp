@@ -1,5 +1,10 @@
 #include "ledger/replica/packed_write.h"
 
+#include <absl/container/inlined_vector.h>
+
+#include <ranges>
+
+#include "base/prefetch.h"
 #include "ledger/replica/message.h"
 
 namespace sidelink::ledger {
@@ -61,7 +66,7 @@ void WriteUnpacker::remember(KeyNumber number, const RowKey& key) {
 }
 
 std::optional<UnpackedWrite> WriteUnpacker::unpack(ByteView bytes, Incarnation sender, Instant now) {
-  constexpr size_t kRowBytesUsual = 10;
+  constexpr size_t kRowBytesUsual = 8;
   if (sender != sender_) *this = {};
   sender_ = sender;
   ByteReader in(bytes);
@@ -70,6 +75,7 @@ std::optional<UnpackedWrite> WriteUnpacker::unpack(ByteView bytes, Incarnation s
   const KeyNumber first = (flags & kHasNumbers) != 0 ? in.get_varint() : 0;
   write.rows.reserve(bytes.size() / kRowBytesUsual);
   RowKey before;
+  absl::InlinedVector<std::pair<size_t, KeyNumber>, 256> numbered;  // they wait for the memory together
   for (KeyNumber next = first; in.remaining() > 0;) {
     if (ByteReader(in).get<uint8_t>() < kIsNumber) {
       before = write.rows.emplace_back(get_fresh_row(in, before)).key;
@@ -78,11 +84,16 @@ std::optional<UnpackedWrite> WriteUnpacker::unpack(ByteView bytes, Incarnation s
       continue;
     }
     const KeyNumber low = in.get<uint8_t>() - kIsNumber;
-    const KeyNumber place = first - (in.get_varint() * kIsNumber + low) - first_;
-    const std::optional<RowKey> key = place < keys_.size() ? keys_[place] : std::nullopt;
-    get_totals(in, write.rows.emplace_back(Row{key.value_or(RowKey{})}));
-    if (key && !is_possible(write.rows.back())) return std::nullopt;
-    if (!key) write.rows.pop_back();
+    const KeyNumber number = first - (in.get_varint() * kIsNumber + low);
+    if (number - first_ < keys_.size()) prefetch(&keys_[number - first_], sizeof(RowKey));
+    numbered.emplace_back(write.rows.size(), number);
+    get_totals(in, write.rows.emplace_back());
+  }
+  for (const auto& [index, number] : numbered | std::views::reverse) {
+    const std::optional<RowKey> key = number - first_ < keys_.size() ? keys_[number - first_] : std::nullopt;
+    if (key) write.rows[index].key = *key;
+    if (key && !is_possible(write.rows[index])) return std::nullopt;
+    if (!key) write.rows.erase(write.rows.begin() + static_cast<ptrdiff_t>(index));
     write.whole &= key.has_value();
   }
   if (first != 0 && (reached_.empty() || now >= reached_.back().first + 1s))

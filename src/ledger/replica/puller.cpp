@@ -227,6 +227,7 @@ void Puller::end_request(uint64_t id) {
     Listing own{
         {step.range.first, branch(page.summaries.back().key, step.level).last}, step.level, kOwnSummariesMax};
     own.live_for = kChangingFor;
+    own.compared = true;
     std::ranges::transform(page.rows, std::back_inserter(own.also), &Row::key);
     run_job(step.pull, {.kind = StoreJob::Kind::kList, .listing = std::move(own)},
             [this, step, theirs = std::move(page)](const Page& ours) { descend(step, theirs, ours); });

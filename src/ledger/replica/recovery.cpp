@@ -193,6 +193,7 @@ void Recovery::tick() {
     next_plan_ =
         context_.ready() && context_.held_back.none() && !seeking ? kNever : context_.now + kPlanInterval;
   }
+  break_off_repairs_for_cut();
   if (context_.now >= next_repair_) repair_next();
   puller_.tick();
 }
@@ -669,6 +670,21 @@ void Recovery::review(Shard shard, std::optional<SiteIncarnation> copied) {
                 [this, shard](const std::vector<SiteId>& to_copy) { copy_from_returned(shard, to_copy); });
 }
 
+// A bill reads a shard that is being pulled twice, and that takes long if it has many live rows.
+bool Recovery::gives_way_to_cut(Shard shard) const {
+  const Progress& progress = progress_[shard];
+  return context_.cut_is_in_use() && context_.caught_up[shard] && progress.rest == kRestMax &&
+         context_.now < progress.compared + 3 * kRestMax;
+}
+
+void Recovery::break_off_repairs_for_cut() {
+  if (std::exchange(cut_, context_.cut()) == context_.cut()) return;
+  for (const Shard shard : shards_) {
+    if (gives_way_to_cut(shard) && std::exchange(progress_[shard].pulling, kNoSite) != kNoSite)
+      puller_.cancel(ShardSet().set(shard));
+  }
+}
+
 void Recovery::repair_next() {
   next_repair_ = context_.now + kRepairPeriod / static_cast<int>(std::max<size_t>(shards_.size(), 1));
   if (shards_.empty()) return;
@@ -676,9 +692,7 @@ void Recovery::repair_next() {
   Progress& progress = progress_[shard];
   if (!context_.caught_up[shard] || progress.pulling != kNoSite) return;
   progress.may_pull_again = true;
-  // What a pull copies counts as older than a cut, and would make this home differ.
-  if (context_.now < progress.compared + progress.rest * (context_.cut() != Cut{} ? 2 : 1))
-    return review(shard);
+  if (context_.now < progress.compared + progress.rest || gives_way_to_cut(shard)) return review(shard);
   ++progress.turn;
   const std::vector<SiteId> sources = sources_of(shard);
   const auto source =

@@ -154,6 +154,8 @@ class Recovery {
   bool out_of_patience() const;
   std::vector<SiteId> sources_of(Shard shard) const;
   void forget_outdated_merges(Shard shard, const std::vector<SiteId>& sources);
+  bool gives_way_to_cut(Shard shard) const;
+  void break_off_repairs_for_cut();
   void repair_next();
 
   Context& context_;
@@ -174,6 +176,7 @@ class Recovery {
   Instant behind_since_ = kNever;
   Instant next_plan_ = kLongAgo;
   Instant next_repair_ = kLongAgo;
+  Cut cut_{};
   size_t repair_turn_ = 0;
   uint64_t attempts_ = 0;
 };

@@ -338,7 +338,10 @@ void Replica::tick(Instant now) {
   note_lives();
   publish();  // queries must obey a seal before the disk has it
   collect_outcomes();
-  context_.note_cut(cut_asked_.exchange({}));
+  if (const Cut asked = cut_asked_.exchange({}); asked != Cut{}) {
+    context_.note_cut(asked);
+    context_.cut_asked = now;
+  }
   acceptor_.tick();
   for (; !context_.loopback.empty(); context_.loopback.pop_front())
     handle(context_.self, std::move(context_.loopback.front()));

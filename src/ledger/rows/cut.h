@@ -17,5 +17,7 @@ namespace sidelink::ledger {
 enum class Cut : uint64_t {};  // zero is none
 
 inline constexpr Duration kCutLife = 20s;  // or until the next
+// Folds and pulls end a shard's part in a cut, so they wait until that has had no question for this long.
+inline constexpr Duration kCutIdleMax = 3s;
 
 }  // namespace sidelink::ledger

@@ -9,8 +9,18 @@ namespace {
 
 uint64_t car_day_of(const RowKey& key) { return key.word_at(0); }
 
-auto place_of(auto& entries, const RowKey& key) {
-  return std::ranges::partition_point(entries, [&](const auto& entry) { return entry.key < key; });
+uint8_t tag_of(const RowKey& key) {
+  return static_cast<uint8_t>(mix(key.word_at(9) ^ key.word_at(17)) + key.bytes[8]);
+}
+
+// Those that are wanted, in key order.
+auto in_order(auto& entries, const auto& is_wanted) {
+  absl::InlinedVector<decltype(entries.data()), 32> found;
+  for (auto& entry : entries) {
+    if (is_wanted(entry)) found.push_back(&entry);
+  }
+  std::ranges::sort(found, [](const auto* a, const auto* b) { return a->key < b->key; });
+  return found;
 }
 
 // Those that may have a key of the range, ascending.
@@ -52,19 +62,18 @@ bool LiveRows::Entry::raise(const Row& copy) {
   return true;
 }
 
-LiveRows::Entry& LiveRows::Car::at(const RowKey& key) {
-  const auto place = place_of(entries, key);
-  if (place != entries.end() && place->key == key) return *place;
-  const auto index = place - entries.begin();
-  if (entries.size() == entries.capacity()) entries.reserve(entries.size() * 5 / 4 + 2);
-  return *entries.insert(entries.begin() + index, Entry{key});
+size_t LiveRows::Car::place_of(const RowKey& key) const {
+  const uint8_t tag = tag_of(key);
+  size_t place = tags.size();
+  while (place > 0 && (tags[place - 1] != tag || entries[place - 1].key != key)) --place;
+  return place > 0 ? place - 1 : tags.size();
 }
 
-const LiveRows::Entry* LiveRows::OfShard::find(const RowKey& key) const {
-  const auto car = cars.find(car_day_of(key));
-  if (car == cars.end()) return nullptr;
-  const auto place = place_of(car->second.entries, key);
-  return place != car->second.entries.end() && place->key == key ? &*place : nullptr;
+LiveRows::Entry& LiveRows::Car::at(const RowKey& key) {
+  if (const size_t place = place_of(key); place < entries.size()) return entries[place];
+  if (entries.size() == entries.capacity()) entries.reserve(entries.size() * 3 / 2 + 4);
+  tags.push_back(tag_of(key));
+  return entries.emplace_back(Entry{key});
 }
 
 void LiveRows::each_entry(OfShard& shard, const auto& change) {
@@ -74,13 +83,17 @@ void LiveRows::each_entry(OfShard& shard, const auto& change) {
   }
 }
 
-void LiveRows::prefetch(const RowKey& key) const {
-  constexpr size_t kEntriesMax = 16;
-  const auto& cars = shards_[key.shard()].cars;
-  const auto car = cars.find(car_day_of(key));
-  if (car == cars.end()) return;
-  const std::vector<Entry>& entries = car->second.entries;
-  sidelink::prefetch(entries.data(), std::min(entries.size(), kEntriesMax) * sizeof(Entry));
+void LiveRows::prefetch(std::span<const Row> rows) const {
+  for (const Row& row : rows) shards_[row.key.shard()].cars.prefetch(car_day_of(row.key));
+  for (const Row& row : rows) {
+    const auto& cars = shards_[row.key.shard()].cars;
+    const auto car = cars.find(car_day_of(row.key));
+    if (car == cars.end()) continue;
+    const auto& tags = car->second.tags;
+    const Entry* likely =
+        car->second.entries.data() + (std::ranges::find(tags, tag_of(row.key)) - tags.begin());
+    sidelink::prefetch(likely, sizeof(Entry));
+  }
 }
 
 void LiveRows::set_time(Instant now) {
@@ -91,9 +104,12 @@ void LiveRows::set_time(Instant now) {
   OfShard& shard = shards_[tidy_next_++];
   const std::scoped_lock lock(shard.mutex);
   absl::erase_if(shard.cars, [&](auto& car) {
-    std::erase_if(car.second.entries,
-                  [&](const Entry& entry) { return entry.folded && entry.changed + kLiveFor < now; });
-    return car.second.entries.empty();
+    auto& [tags, entries, growth] = car.second;
+    const auto is_old = [&](const Entry& entry) { return entry.folded && entry.changed + kLiveFor < now; };
+    if (std::erase_if(entries, is_old) == 0) return false;
+    tags.clear();
+    for (const Entry& entry : entries) tags.push_back(tag_of(entry.key));
+    return entries.empty();
   });
   if (shard.cars.size() < shard.cars.capacity() / 8) shard.cars.rehash(0);
 }
@@ -101,6 +117,10 @@ void LiveRows::set_time(Instant now) {
 std::optional<Duration> LiveRows::age_of(Cut cut) const {
   const Duration age = now_.load() - cut_began_.load();
   return cut != Cut{} && cut == cut_ && age < kCutLife ? std::optional(age) : std::nullopt;
+}
+
+bool LiveRows::is_being_read(Shard shard) const {
+  return age_of(shards_[shard].cut) && now_.load() < cut_used_.load() + kCutIdleMax;
 }
 
 void LiveRows::OfShard::keep_what_was_before(Entry& entry, const Row& row, Cut after) {
@@ -121,9 +141,10 @@ void LiveRows::OfShard::keep_what_was_before(Entry& entry, const Row& row, Cut a
 // A row that adds nothing is folded again all the same, since the tables may have dropped it.
 void LiveRows::add(std::span<const Row> rows, bool folded, Cut after) {
   if (after != Cut{} && after != cut_) {
-    cut_began_ = now_.load();
+    cut_used_ = cut_began_ = now_.load();
     cut_ = after;
   }
+  prefetch(rows);
   for (const Row& row : rows) {
     if (row.key.section() != Section::kEntries) continue;
     OfShard& shard = shards_[row.key.shard()];
@@ -146,9 +167,8 @@ LiveRows::Growth LiveRows::growth(const KeyRange& range, const Find& find, bool 
   std::vector<RowKey> keys;
   for (const auto& [car_day, car] : cars) {
     if (car->growth) continue;
-    for (Entry& entry : car->entries) {
-      if (!entry.folded && !entry.is_known) keys.push_back(unknown.emplace_back(&entry)->key);
-    }
+    const auto is_unknown = [](const Entry& entry) { return !entry.folded && !entry.is_known; };
+    for (Entry* entry : in_order(car->entries, is_unknown)) keys.push_back(unknown.emplace_back(entry)->key);
   }
   const std::vector<Row> found = find(keys);
   auto stored = found.begin();
@@ -163,14 +183,14 @@ LiveRows::Growth LiveRows::growth(const KeyRange& range, const Find& find, bool 
   Growth growth;
   for (const auto& [car_day, car] : cars) {
     if (with_rows || !car->growth) {
-      car->growth = 0;
-      for (const Entry& entry : car->entries) {
-        if (entry.folded) continue;
-        Row row = entry.row();
-        const uint64_t change = entry.stored ^ digest(row);
-        *car->growth ^= change;
-        if (with_rows && change != 0) growth.rows.push_back(std::move(row));
-      }
+      uint64_t sum = 0;
+      const auto note_change = [&](const Entry& entry) {
+        const uint64_t change = entry.folded ? 0 : entry.stored ^ digest(entry.row());
+        sum ^= change;
+        return with_rows && change != 0;
+      };
+      for (const Entry* entry : in_order(car->entries, note_change)) growth.rows.push_back(entry->row());
+      car->growth = sum;
     }
     if (car->growth != 0)
       growth.cars.push_back({branch(car->entries.front().key, Level::kCar).first, *car->growth});
@@ -202,9 +222,11 @@ void LiveRows::note_folded(Shard number) {
 void LiveRows::note_changed_in_tables(std::span<const Row> rows) {
   for (const Row& row : rows) {
     OfShard& shard = shards_[row.key.shard()];
-    if (shard.find(row.key) == nullptr) continue;
+    const auto found = shard.cars.find(car_day_of(row.key));
+    if (found == shard.cars.end() || found->second.place_of(row.key) == found->second.entries.size())
+      continue;
     const std::scoped_lock lock(shard.mutex);
-    Car& car = shard.cars.at(car_day_of(row.key));
+    Car& car = found->second;
     Entry& entry = car.at(row.key);
     entry.raise(row);
     entry.is_known = false;
@@ -237,15 +259,14 @@ size_t LiveRows::count_unfolded(Shard shard) const {
   return shards_[shard].unfolded;
 }
 
-void LiveRows::each(const KeyRange& range, const auto& visit) const {
+void LiveRows::each(const KeyRange& range, const auto& is_wanted, const auto& visit) const {
   for (size_t number = range.first.shard(); number <= range.last.shard(); ++number) {
     if (branch(shard_range(number).first, Level::kSection).last < range.first) continue;
     const OfShard& shard = shards_[number];
     const std::scoped_lock lock(shard.mutex);
     for (const auto& [car_day, car] : cars_in(shard.cars, range)) {
-      const bool is_inside = car_day_of(range.first) < car_day && car_day < car_day_of(range.last);
-      for (const Entry& entry : car->entries) {
-        if (is_inside || range.holds(entry.key)) visit(entry);
+      for (const Entry* entry : in_order(car->entries, is_wanted)) {
+        if (range.holds(entry->key)) visit(*entry);
       }
     }
   }
@@ -253,18 +274,18 @@ void LiveRows::each(const KeyRange& range, const auto& visit) const {
 
 std::set<RowKey> LiveRows::unfolded_days(const KeyRange& range) const {
   std::set<RowKey> days;
-  each({branch(range.first, Level::kDay).first, branch(range.last, Level::kDay).last},
-       [&](const Entry& entry) {
-         if (!entry.folded && (days.empty() || !in_one_branch(*days.rbegin(), entry.key, Level::kDay)))
-           days.insert(branch(entry.key, Level::kDay).first);
-       });
+  const auto is_in_a_new_day = [&](const Entry& entry) {
+    return !entry.folded && (days.empty() || !in_one_branch(*days.rbegin(), entry.key, Level::kDay));
+  };
+  each({branch(range.first, Level::kDay).first, branch(range.last, Level::kDay).last}, is_in_a_new_day,
+       [&](const Entry& entry) { days.insert(branch(entry.key, Level::kDay).first); });
   return days;
 }
 
 std::vector<Row> LiveRows::unfolded(const KeyRange& range, Cut before) const {
+  if (before != Cut{}) cut_used_ = now_.load();
   std::vector<Row> rows;
-  each(range, [&](const Entry& entry) {
-    if (entry.folded) return;
+  each(range, std::not_fn(&Entry::folded), [&](const Entry& entry) {
     const OfShard& shard = shards_[entry.key.shard()];
     if (before == Cut{} || before != shard.cut || entry.cut != shard.cut_serial) {
       rows.push_back(entry.row());
@@ -277,9 +298,10 @@ std::vector<Row> LiveRows::unfolded(const KeyRange& range, Cut before) const {
 
 std::vector<Row> LiveRows::changed_within(Duration span, const KeyRange& range) const {
   std::vector<Row> rows;
-  each(range, [&rows, since = now_.load() - span](const Entry& entry) {
-    if (entry.changed >= since) rows.push_back(entry.row());
-  });
+  const auto has_changed = [since = now_.load() - span](const Entry& entry) {
+    return entry.changed >= since;
+  };
+  each(range, has_changed, [&](const Entry& entry) { rows.push_back(entry.row()); });
   return rows;
 }
 
@@ -292,8 +314,12 @@ void LiveRows::add_to(Page& page, const Listing& listing, const Find& find) cons
   for (; cars < page.summaries.size() && page.rows.size() < listing.rows_enough; ++cars) {
     const OfShard& shard = shards_[page.summaries[cars].key.shard()];
     const auto car = shard.cars.find(car_day_of(page.summaries[cars].key));
-    for (const Entry& entry : car == shard.cars.end() ? std::span<const Entry>() : car->second.entries) {
-      if (entry.changed == kLongAgo) continue;  // it has only been named
+    if (car == shard.cars.end()) continue;
+    const auto may_be_given = [&](const Entry& entry) {
+      return listing.also.empty() ? entry.changed >= since : entry.changed != kLongAgo;  // or only named
+    };
+    for (const Entry* each : in_order(car->second.entries, may_be_given)) {
+      const Entry& entry = *each;
       for (; also != listing.also.end() && *also < entry.key; ++also) others.push_back(*also);
       const bool is_asked = also != listing.also.end() && *also == entry.key;
       also += is_asked ? 1 : 0;

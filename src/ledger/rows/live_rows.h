@@ -6,6 +6,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <atomic>
 #include <memory>
@@ -28,7 +29,7 @@ class LiveRows {
 
   // An entry's short name in a store's log, and whether it is new. Naming an entry does not add it.
   std::pair<uint32_t, bool> name(const RowKey& key);
-  void prefetch(const RowKey& key) const;
+  void prefetch(std::span<const Row> rows) const;  // for naming them
   void forget_names(Shard shard);
 
   // `Find` reads the store's tables, and may give more than those keys. What they have of an entry is read
@@ -46,8 +47,8 @@ class LiveRows {
 
   // It leaves out what was sent after the cut, as far as the shard has not been folded since.
   std::vector<Row> unfolded(const KeyRange& range, Cut before = {}) const;
-  std::optional<Duration> age_of(Cut cut) const;  // if it is the one in force
-  bool is_cut(Shard shard) const { return age_of(shards_[shard].cut).has_value(); }  // for its own thread
+  std::optional<Duration> age_of(Cut cut) const;                // if it is the one in force
+  bool is_being_read(Shard shard) const;                        // as of a cut. This is for its own thread
   std::set<RowKey> unfolded_days(const KeyRange& range) const;  // the first key of each that meets the range
   size_t count_unfolded(Shard shard) const;
   std::vector<Row> changed_within(Duration span, const KeyRange& range) const;
@@ -75,15 +76,17 @@ class LiveRows {
     std::unique_ptr<Extra> extra{};
     uint64_t stored = 0;  // the digest of what the tables have, if that is known
   };
-  // One car's day. A listing then sorts cars, and not entries.
+  // One car's day. A listing then sorts only its cars, and the few entries of each.
   struct Car {
-    Entry& at(const RowKey& key);  // it adds one that is missing
+    size_t place_of(const RowKey& key) const;  // or the count of entries
+    Entry& at(const RowKey& key);              // it adds one that is missing
 
-    std::vector<Entry> entries;      // in key order
+    absl::InlinedVector<uint8_t, 24>
+        tags;  // a byte of each entry's key, so that a search reads no other entry
+    std::vector<Entry> entries;
     std::optional<uint64_t> growth;  // of its digest, if that is known
   };
   struct OfShard {
-    const Entry* find(const RowKey& key) const;
     void keep_what_was_before(Entry& entry, const Row& row, Cut after);
 
     mutable std::mutex mutex;
@@ -96,12 +99,13 @@ class LiveRows {
   };
 
   static void each_entry(OfShard& shard, const auto& change);
-  void each(const KeyRange& range, const auto& visit) const;
+  void each(const KeyRange& range, const auto& is_wanted, const auto& visit) const;
 
   std::array<OfShard, kShards> shards_;
   std::atomic<Instant> now_ = Instant{};
   std::atomic<Cut> cut_{};
   std::atomic<Instant> cut_began_ = kLongAgo;
+  mutable std::atomic<Instant> cut_used_ = kLongAgo;
   Instant tidied_at_ = kLongAgo;
   Shard tidy_next_ = 0;
 };

@@ -26,6 +26,7 @@ struct Listing {
   std::vector<RowKey> also{};     // at Level::kCar: entries to give beside the live ones, ascending
   Duration live_for = kLiveFor;   // and for how long an entry that has changed counts as live
   size_t rows_enough = SIZE_MAX;  // and how many such rows end the page
+  bool compared = false;          // it is for a pull by this home
 };
 
 struct Page {

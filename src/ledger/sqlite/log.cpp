@@ -1,5 +1,6 @@
 #include "ledger/sqlite/log.h"
 
+#include "base/parallel.h"
 #include "ledger/sqlite/schema.h"
 
 namespace sidelink::ledger {
@@ -10,16 +11,26 @@ constexpr uint8_t kHasNames = 0xff;
 
 using Keys = std::array<std::vector<std::optional<RowKey>>, kShards>;  // by name
 
-std::vector<Row> get_named_rows(ByteReader& in, Keys& keys) {
+// It gives only the rows of those shards.
+std::vector<Row> get_batch(ByteView batch, const ShardSet& shards, Keys& keys) {
+  ByteReader in(batch);
   std::vector<Row> rows;
+  if (ByteReader(in).get<uint8_t>() != kHasNames) {
+    rows = get_rows(in);
+    std::erase_if(rows, [&](const Row& row) { return !shards[row.key.shard()]; });
+    return rows;
+  }
+  in.get<uint8_t>();
   for (RowKey named_last; in.remaining() > 0;) {
     const uint64_t name_and_new = in.get_varint();
     const uint64_t name = name_and_new / 2;
     if (name_and_new % 2 == 1) {
-      named_last = rows.emplace_back(get_fresh_row(in, named_last)).key;
-      auto& of_shard = keys[named_last.shard()];
+      Row row = get_fresh_row(in, named_last);
+      named_last = row.key;
+      if (!shards[row.key.shard()]) continue;
+      auto& of_shard = keys[row.key.shard()];
       if (name >= of_shard.size()) of_shard.resize(name + 1);
-      of_shard[name] = named_last;
+      of_shard[name] = rows.emplace_back(std::move(row)).key;
       continue;
     }
     const auto& of_shard = keys[in.get<Shard>()];
@@ -39,7 +50,7 @@ Bytes batch_for_log(std::span<const StoreJob> jobs, LiveRows& live) {
   RowKey named_last;
   for (const StoreJob& job : jobs) {
     if (job.kind != StoreJob::Kind::kSave) continue;
-    for (const Row& row : job.rows) live.prefetch(row.key);
+    live.prefetch(job.rows);
     for (const Row& row : job.rows) {
       if (row.key.section() != Section::kEntries) continue;
       if (batch.empty()) out.put(kHasNames);
@@ -56,14 +67,25 @@ Bytes batch_for_log(std::span<const StoreJob> jobs, LiveRows& live) {
   return batch;
 }
 
-void read_log(Database& database, const std::function<void(uint64_t, std::span<const Row>)>& visit) {
+void read_log(Database& database, const std::function<void(uint64_t, std::span<const Row>)>& visit,
+              size_t threads) {
+  std::vector<std::pair<uint64_t, Bytes>> batches;
   Keys keys;
   Statement(database, "SELECT * FROM log ORDER BY id").each([&](const Statement& result) {
-    ByteReader in = checked_blob(result);
-    const bool has_names = ByteReader(in).get<uint8_t>() == kHasNames;
-    in.get_bytes(has_names ? 1 : 0);
-    visit(result.number(0), has_names ? get_named_rows(in, keys) : get_rows(in));
+    const ByteView batch = checked_blob(result).get_rest();
+    if (threads > 1) {
+      batches.emplace_back(result.number(0), Bytes(batch.begin(), batch.end()));
+    } else {
+      visit(result.number(0), get_batch(batch, ~ShardSet(), keys));
+    }
     return true;
+  });
+  std::ignore = for_each_index(batches.empty() ? 0 : threads, threads, [&](size_t lane) {
+    ShardSet shards;
+    for (size_t shard = 0; shard < kShards; ++shard) shards[shard] = mix(shard) % threads == lane;
+    Keys own;
+    for (const auto& [id, batch] : batches) visit(id, get_batch(batch, shards, own));
+    return Result<>();
   });
 }
 

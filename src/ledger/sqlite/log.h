@@ -16,8 +16,9 @@ namespace sidelink::ledger {
 // names.
 Bytes batch_for_log(std::span<const StoreJob> jobs, LiveRows& live);
 
-// It may throw DatabaseError.
-void read_log(Database& database, const std::function<void(uint64_t id, std::span<const Row>)>& visit);
+// It may throw DatabaseError. With several threads, each visits its own shards' part of every batch.
+void read_log(Database& database, const std::function<void(uint64_t id, std::span<const Row>)>& visit,
+              size_t threads = 1);
 
 // For a file whose writer is not at hand. Its calls belong inside a transaction.
 class LogReader {

@@ -1,5 +1,7 @@
 #include "ledger/sqlite/runs.h"
 
+#include <bitset>
+
 #include "ledger/sqlite/schema.h"
 
 namespace sidelink::ledger {
@@ -30,9 +32,18 @@ uint16_t mark_of_stream(const RowKey& key) {
   return static_cast<uint16_t>(mix(mix(key.word_at(0)) ^ key.word_at(8) >> 16));
 }
 
-bool has_mark(ByteView marks, const RowKey& stream) {
-  const uint16_t mark = htobe16(mark_of_stream(stream));
-  return memmem(marks.data(), marks.size(), &mark, sizeof mark) != nullptr;
+bool has_a_mark_of(ByteView marks, std::span<const RowKey> streams) {
+  constexpr size_t kBitsOfFilter = 4096;
+  std::bitset<kBitsOfFilter> filter;
+  const auto mark_at = [&](size_t place) { return marks[place] << 8 | marks[place + 1]; };
+  for (size_t place = 0; place + 1 < marks.size(); place += 2) filter[mark_at(place) % kBitsOfFilter] = true;
+  return std::ranges::any_of(streams, [&](const RowKey& stream) {
+    const uint16_t mark = mark_of_stream(stream);
+    for (size_t place = 0; filter[mark % kBitsOfFilter] && place + 1 < marks.size(); place += 2) {
+      if (mark_at(place) == mark) return true;
+    }
+    return false;
+  });
 }
 
 }  // namespace
@@ -101,7 +112,7 @@ bool Runs::may_have(const Head& head, std::span<const RowKey> streams) {
         const ByteView marks = result.blob(1);
         if ((checksum(marks) ^ checksum(head.last.bytes)) != result.number(2))
           throw_damaged("the index of its entries fails its checksum");
-        may = std::ranges::any_of(streams, std::bind_front(has_mark, marks));
+        may = has_a_mark_of(marks, streams);
         return false;
       },
       head.block);

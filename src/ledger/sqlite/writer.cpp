@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <future>
 
 #include "ledger/sqlite/schema.h"
 
@@ -10,6 +11,9 @@ namespace sidelink::ledger {
 namespace {
 
 constexpr size_t kFoldRowsUsual = 1000;  // in one batch, so that no acknowledgement waits long behind folding
+
+constexpr size_t kThreads = 3;  // that read the log, or list
+constexpr size_t kRowsWorthThreads = 5000;
 
 constexpr int kCheckpointPages = 4000;
 constexpr int kLogPagesMax = 4 * kCheckpointPages;
@@ -58,13 +62,15 @@ Batch::Batch(std::span<const StoreJob> jobs) {
 
 Writer::Writer(const std::filesystem::path& path, const std::string& vfs, const FleetMark& fleet,
                Duration fold_age)
-    : file_(path, Database::Access::kWrite, vfs, fleet), fold_age_(fold_age), commits_(file_.commits()) {
+    : file_(path, Database::Access::kWrite, vfs, fleet),
+      open_reader_(
+          [=] { return std::make_unique<LedgerFile>(path, Database::Access::kReadAlone, vfs, fleet); }),
+      fold_age_(fold_age),
+      commits_(file_.commits()) {
   live_.set_time(time_now() - kChangingFor);
-  file_.read_log([&](uint64_t id, std::span<const Row> rows) {
-    for (const Row& row : rows) live_.prefetch(row.key);
-    note_logged(id, rows);
-    log_next_ = id + 1;
-  });
+  read_log(
+      file_.database(), [&](uint64_t id, std::span<const Row> rows) { note_logged(id, rows); }, kThreads);
+  log_next_ = file_.database().value_of("SELECT max(id) FROM log") + 1;
   file_.database().execute("PRAGMA journal_mode = WAL; PRAGMA journal_size_limit = 67108864");
   // This replaces SQLite's own checkpoint, which would come between a commit and its outcomes.
   const auto note_commit = [](void* writer, sqlite3*, const char*, int pages) {
@@ -114,9 +120,8 @@ ShardSet Writer::due_folds(size_t rows_max) const {
   for (size_t shard = 0; shard < kShards; ++shard) {
     const std::optional<Unfolded>& unfolded = unfolded_[shard];
     // Shards that were folded in step would also merge their runs all at once.
-    // A fold ends its shard's part in a cut, so it waits for that as long again.
     const Duration age =
-        fold_age_ * (live_.is_cut(shard) ? 2 : 1) - fold_age_ * static_cast<int>(shard % 16) / 40;
+        fold_age_ * (live_.is_being_read(shard) ? 2 : 1) - fold_age_ * static_cast<int>(shard % 16) / 40;
     if (unfolded && unfolded->since + age < now) due.emplace_back(unfolded->log_first, shard);
   }
   std::ranges::sort(due);
@@ -136,9 +141,41 @@ std::vector<StoreOutcome> Writer::perform(std::span<const StoreJob> jobs) {
     StoreOutcome& outcome = outcomes.emplace_back(StoreOutcome{true});
     if (job.kind == StoreJob::Kind::kRecall)
       outcome.page.rows = file_.outbox(job.listing.range, job.listing.limit);
-    if (job.kind == StoreJob::Kind::kList) outcome.page = list(job.listing);
   }
+  list_all(jobs, outcomes);
   return outcomes;
+}
+
+// Catching up is mostly listings of live rows, and those of different shards have nothing in common.
+void Writer::list_all(std::span<const StoreJob> jobs, std::span<StoreOutcome> outcomes) {
+  std::map<Shard, std::vector<size_t>> by_shard;
+  for (size_t i = 0; i < jobs.size(); ++i) {
+    if (jobs[i].kind == StoreJob::Kind::kList) by_shard[jobs[i].listing.range.first.shard()].push_back(i);
+  }
+  std::vector<std::span<const size_t>> shares;
+  size_t rows = 0;
+  for (const auto& [shard, indices] : by_shard) {
+    shares.emplace_back(indices);
+    rows += live_.count_unfolded(shard);
+  }
+  std::atomic<size_t> next = 0;
+  const auto work = [&](LedgerFile& file) {
+    for (size_t share = next++; share < shares.size(); share = next++) {
+      for (const size_t i : shares[share]) outcomes[i].page = list(file, jobs[i].listing);
+    }
+  };
+  const size_t threads = rows < kRowsWorthThreads ? 1 : std::min(shares.size(), kThreads);
+  while (readers_.size() + 1 < threads) readers_.push_back(open_reader_());
+  std::vector<std::future<void>> helpers;
+  for (size_t i = 0; i + 1 < threads; ++i) {
+    helpers.push_back(std::async(std::launch::async | std::launch::deferred, [&, &file = *readers_[i]] {
+      const Transaction snapshot(file.database());
+      file.expect_commits(commits_);
+      work(file);
+    }));
+  }
+  work(file_);
+  for (std::future<void>& helper : helpers) helper.get();
 }
 
 void Writer::fold_all(Duration time_max) {
@@ -146,19 +183,20 @@ void Writer::fold_all(Duration time_max) {
   for (const auto end = Clock::now() + time_max; due_folds(1).any() && Clock::now() < end;) perform({});
 }
 
-Page Writer::list(const Listing& listing) {
+Page Writer::list(LedgerFile& file, const Listing& listing) {
+  const LiveRows::Find find = [&](std::span<const RowKey> keys) { return file.entries().of_streams(keys); };
   const KeyRange& range = listing.range;
   // A pull copies nothing that a later write has brought already, so that write must now stand for it.
-  if (range.first.section() == Section::kEntries) live_.end_cut(range.first.shard());
+  if (listing.compared) live_.end_cut(range.first.shard());
   LiveRows::Growth unfolded;
   if (listing.level <= Level::kCar) {
     const KeyRange whole{branch(range.first, listing.level).first, branch(range.last, listing.level).last};
-    unfolded = live_.growth(whole, find_, false);
+    unfolded = live_.growth(whole, find, false);
   } else {
     unfolded.rows = live_.unfolded(range);
   }
-  Page page = file_.list(listing, unfolded);
-  live_.add_to(page, listing, find_);
+  Page page = file.list(listing, unfolded);
+  live_.add_to(page, listing, find);
   sweeper_.describe(range.first.shard(), page);
   return page;
 }

@@ -32,7 +32,10 @@ class Writer {
   bool log_too_long() const;
   void restart_log();  // at such a moment
   void sync_file() { file_.database().sync(); }
-  void forget_pages() { file_.database().forget_pages(); }
+  void forget_pages() {
+    file_.database().forget_pages();
+    readers_.clear();
+  }
   bool sweeping() const { return sweeper_.has_work(); }
 
  private:
@@ -48,7 +51,8 @@ class Writer {
   uint64_t first_logged_outside(const ShardSet& shards) const;
   ShardSet due_folds(size_t rows_max) const;
   bool has_late_unfolded(Shard shard) const;
-  Page list(const Listing& listing);
+  Page list(LedgerFile& file, const Listing& listing);
+  void list_all(std::span<const StoreJob> jobs, std::span<StoreOutcome> outcomes);
   void write(std::span<const StoreJob> jobs);
   void on_own_log(const std::function<void()>& work);
   void tidy();
@@ -56,6 +60,8 @@ class Writer {
   void merge_runs();
 
   LedgerFile file_;
+  const std::function<std::unique_ptr<LedgerFile>()> open_reader_;
+  std::vector<std::unique_ptr<LedgerFile>> readers_;  // of the threads that help with listings
   Duration fold_age_;
   Sweeper sweeper_{[this](const Listing& listing) { return file_.list(listing); }};
   Clock::time_point sweep_due_;
