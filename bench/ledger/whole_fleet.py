@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Runs a whole fleet on separate machines: on each, one relay and its own generated cars.
 
-  make     makes the fleet's folder, with three sites to a metro. Copy it to every machine
+  make     makes the fleet's folder, with three sites to a metro and two metros to a region.
+           Copy it to every machine
   seed     lists all cars in one machine's copy, and gives its relay's disk a day of entries
   site     runs that relay and its cars, and samples both each second
   operate  asks for bills meanwhile, from one more machine
@@ -46,11 +47,11 @@ def sleep_until(moment: float) -> None:
 
 def make(options: argparse.Namespace) -> None:
     with tempfile.NamedTemporaryFile("w", suffix=".csv") as sites:
-        sites.write("id,address,latitude,longitude,metro,backhaul\n")
+        sites.write("id,address,latitude,longitude,metro,domain,backhaul\n")
         for site, host in enumerate(options.hosts):
             metro, place = divmod(site, SITES_PER_METRO)
             sites.write(f"{site},127.0.0.1:{7400 + site},{30 + 2 * metro + place / 20},11.5,m{metro},"
-                        f"{host}:{7400 + site}\n")
+                        f"r{metro // 2},{host}:{7400 + site}\n")
         sites.flush()
         subprocess.run([options.programs / "sidelink", "init", options.fleet, "--cars=0", "--sites",
                         sites.name], check=True, stdout=subprocess.DEVNULL)

@@ -213,5 +213,27 @@ TEST_F(FarHomes, AWriteThatOneHomeHasLostIsRepeatedThoughAMajorityHasIt) {
   EXPECT_TRUE(entries_at(homes().back()) == entries_at(homes().front()));
 }
 
+TEST_F(FarHomes, OneThatWasCutOffIsPassedOverByBillsUntilItHasPulledWhatItMissed) {
+  begin(5);
+  drive_for(12s);
+  const SiteId apart = homes().back();
+  cut_off(*city_, apart, true);
+  drive_for(6s);
+  cut_off(*city_, apart, false);
+  Question question =
+      addressed(city_->newest_epoch(0), {.filter = {.car = CarId{cars_[0]}}, .live_apart = true});
+  EXPECT_EQ(city_->ask()(apart, question).error().message, kPassedOver);
+  EXPECT_TRUE(drive_until([&] { return city_->ask()(apart, question).has_value(); }, 25s));
+  city_->run_for(500ms);
+  EXPECT_EQ(city_->nodes[apart].disk.totals.size(), city_->nodes[homes().front()].disk.totals.size());
+
+  drive_for(12s);
+  cut_off(*city_, apart, true);
+  drive_for(4s);
+  question.last_resort = true;
+  EXPECT_TRUE(city_->ask()(apart, question).has_value());
+  expect_nothing_lost();
+}
+
 }  // namespace
 }  // namespace sidelink::ledger

@@ -111,7 +111,7 @@ struct Question {
   std::vector<RowKey> car_days;  // if any, only these branches, ascending
   std::vector<Row> rows;         // for kWrite: the home merges and syncs them before it answers
   bool live_apart = false;       // for kDigests and kLines: see live_legs.h
-  bool last_resort = false;      // the asker's own: see kPassedOver
+  bool last_resort = false;      // see kPassedOver
   EpochNumber epoch = kFirstEpoch;
   // The asker's own: its city file may have ended that epoch at any time since then. A home is believed only
   // if it has that file too, or has been running for all of that time.
@@ -167,8 +167,8 @@ inline const Layout& lone_layout() {
 // A home gives this error for the moment in which its shard is between two epochs.
 inline constexpr std::string_view kMoving = "the shard is moving to other homes";
 
-// With this error an AskSite puts a site off. If the other homes make no majority, the site is asked again
-// with `last_resort` set.
+// With this error an AskSite, or a home that lags, puts a site off. If the other homes make no majority, the
+// site is asked again with `last_resort` set.
 inline constexpr std::string_view kPassedOver = "it was not asked, because it had failed before";
 
 // Everything acknowledged before the call, exactly once, in order of (car, day, stream, site). A majority

@@ -83,6 +83,7 @@ void Recovery::restart() {
 void Recovery::restart(const ShardSet& shards) {
   puller_.cancel(shards);
   loss_recorded_ &= ~shards;
+  lagging_ &= ~shards;
   opening_ &= ~shards;
   voting_early_ &= ~shards;
   context_.held_back &= ~shards;
@@ -204,7 +205,9 @@ void Recovery::on_result(const PullResult& result) {
   opening_.reset(result.shard);
   if (context_.caught_up[result.shard]) {
     progress.compared = context_.now;
-    progress.rest = std::min(kRestPerLiveRow * static_cast<int>(result.live_rows), kRestMax);
+    if (result.merged)
+      progress.rest = std::min(kRestPerLiveRow * static_cast<int>(result.live_rows), kRestMax);
+    if (result.merged && progress.pulls_owed > 0) lagging_[result.shard] = --progress.pulls_owed > 0;
     const bool whole = result.merged && !result.skipped;
     return review(result.shard,
                   whole ? std::optional(SiteIncarnation{result.source, result.life}) : std::nullopt);
@@ -670,11 +673,22 @@ void Recovery::review(Shard shard, std::optional<SiteIncarnation> copied) {
                 [this, shard](const std::vector<SiteId>& to_copy) { copy_from_returned(shard, to_copy); });
 }
 
+// One of so many sources was on the majority's side.
+void Recovery::note_missed(const ShardSet& shards) {
+  for (const Shard shard : shards_) {
+    if (!shards[shard] || !context_.caught_up[shard] ||
+        (progress_[shard].rest < kRestMax && !lagging_[shard]))
+      continue;
+    progress_[shard].pulls_owed = context_.layout.homes(shard).size() - context_.layout.majority(shard);
+    lagging_[shard] = progress_[shard].pulls_owed > 0;
+  }
+}
+
 // A bill reads a shard that is being pulled twice, and that takes long if it has many live rows.
 bool Recovery::gives_way_to_cut(Shard shard) const {
   const Progress& progress = progress_[shard];
   return context_.cut_is_in_use() && context_.caught_up[shard] && progress.rest == kRestMax &&
-         context_.now < progress.compared + 3 * kRestMax;
+         !lagging_[shard] && context_.now < progress.compared + 3 * kRestMax;
 }
 
 void Recovery::break_off_repairs_for_cut() {
@@ -692,7 +706,8 @@ void Recovery::repair_next() {
   Progress& progress = progress_[shard];
   if (!context_.caught_up[shard] || progress.pulling != kNoSite) return;
   progress.may_pull_again = true;
-  if (context_.now < progress.compared + progress.rest || gives_way_to_cut(shard)) return review(shard);
+  if ((context_.now < progress.compared + progress.rest && !lagging_[shard]) || gives_way_to_cut(shard))
+    return review(shard);
   ++progress.turn;
   const std::vector<SiteId> sources = sources_of(shard);
   const auto source =

@@ -76,6 +76,10 @@ class Recovery {
     return puller_.on_reply(from, incarnation, reply);
   }
   const ShardSet& voting_early() const { return voting_early_; }
+  // It has missed writes of these, and stays a sound home. Those with many live rows are pulled soon, and
+  // count as lagging until then.
+  void note_missed(const ShardSet& shards);
+  const ShardSet& lagging() const { return lagging_; }
   void tick();
   Instant next_wakeup() const;
 
@@ -110,6 +114,7 @@ class Recovery {
     bool disclaiming = false;
     bool disclaimed = false;
     bool may_pull_again = false;
+    size_t pulls_owed = 0;  // while it lags
     Instant compared = kLongAgo;
     Duration rest{};        // before it is compared again
     bool complete = false;  // it only waits for the disk to say that it holds the shard
@@ -176,6 +181,7 @@ class Recovery {
   Instant behind_since_ = kNever;
   Instant next_plan_ = kLongAgo;
   Instant next_repair_ = kLongAgo;
+  ShardSet lagging_;
   Cut cut_{};
   size_t repair_turn_ = 0;
   uint64_t attempts_ = 0;

@@ -231,6 +231,7 @@ void Replica::on_write(SiteIncarnation sender, const Write& packed, EpochNumbers
   if (!write->whole) context_.send(from, Unread{packed.id});
   if (context_.disk_behind()) {
     ++context_.counters.writes_shed;
+    for (const Row& row : write->rows) shed_.set(row.key.shard());
     return;
   }
   saved_since_record_ = true;
@@ -369,6 +370,7 @@ void Replica::review() {
   replace_file_if_safe();
   for (auto& [site, unpacker] : unpackers_) unpacker.forget_old(context_.now);
   roster_.note_silences();
+  recovery_.note_missed(roster_.left_out() | std::exchange(shed_, {}));
   roster_.watch_those_without_shards();
   revived_elsewhere_ = roster_.revived_elsewhere();
   context_.copied &= !context_.ready();
@@ -427,9 +429,9 @@ void Replica::remember() {
 void Replica::publish() {
   const auto now =
       std::tuple(context_.layout_changes, context_.founded(), context_.generation(), context_.caught_up,
-                 context_.serving() & ~revived_elsewhere_, context_.held_back);
+                 context_.serving() & ~revived_elsewhere_, context_.held_back, recovery_.lagging());
   auto published = std::tie(standing_.layout_changes, standing_.founded, standing_.generation,
-                            standing_.caught_up, standing_.serving, standing_.held_back);
+                            standing_.caught_up, standing_.serving, standing_.held_back, standing_.lagging);
   if (published == now) return;
   const std::scoped_lock lock(standing_mutex_);
   if (standing_.layout_changes != context_.layout_changes) standing_.layout = context_.layout;
@@ -454,6 +456,9 @@ Result<Answer> Replica::vouch(const Question& question) const {
   if (standing_.held_back[question.shard])
     return fail("it has yet to hear whether the new sites have the shard already");
   if (!standing_.serving[question.shard]) return fail("{}", kMoving);
+  // Its answer would be true, but every car's day would differ from the other homes'.
+  if (standing_.lagging[question.shard] && question.live_apart && !question.last_resort)
+    return fail("{}", kPassedOver);
   return Answer{.lives = lives_of(epoch.homes, standing_.lives)};
 }
 

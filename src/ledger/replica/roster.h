@@ -84,6 +84,7 @@ class Roster {
   // a majority has not caught up since. Its last word stands while it is silent, as what was merged from it
   // does.
   bool knows_of_a_split(SiteId site) const;
+  const ShardSet& left_out() const { return left_out_; }
   void note_silences();  // due about twice a second
   const std::vector<SiteId>& fellow_homes() const { return fellow_homes_; }
 

@@ -76,7 +76,8 @@ std::string encode(const Question& question) {
   out.put(question.filter.car_first);
   out.put(question.filter.car_last);
   const Grouping& by = question.grouping;
-  for (const bool field : {by.car, by.stream, by.site, by.day, by.month, question.live_apart})
+  for (const bool field :
+       {by.car, by.stream, by.site, by.day, by.month, question.live_apart, question.last_resort})
     out.put(static_cast<uint8_t>(field));
   if (question.is_about_files()) put_file_part(out, question);
   if (question.want == Question::Want::kWrite) put_rows(out, question.rows);
@@ -101,7 +102,8 @@ Result<Question> decode_question(std::string_view body) {
   question.filter.car_first = in.get<CarId>();
   question.filter.car_last = in.get<CarId>();
   Grouping& by = question.grouping;
-  for (bool* field : {&by.car, &by.stream, &by.site, &by.day, &by.month, &question.live_apart})
+  for (bool* field :
+       {&by.car, &by.stream, &by.site, &by.day, &by.month, &question.live_apart, &question.last_resort})
     *field = in.get<uint8_t>() != 0;
   if (question.is_about_files()) get_file_part(in, question);
   if (question.want == Question::Want::kWrite) question.rows = get_rows(in);
