@@ -675,6 +675,7 @@ void Recovery::review(Shard shard, std::optional<SiteIncarnation> copied) {
 
 // One of so many sources was on the majority's side.
 void Recovery::note_missed(const ShardSet& shards) {
+  if (shards.any()) missed_at_ = context_.now;
   for (const Shard shard : shards_) {
     if (!shards[shard] || !context_.caught_up[shard] ||
         (progress_[shard].rest < kRestMax && !lagging_[shard]))
@@ -706,7 +707,9 @@ void Recovery::repair_next() {
   Progress& progress = progress_[shard];
   if (!context_.caught_up[shard] || progress.pulling != kNoSite) return;
   progress.may_pull_again = true;
-  if ((context_.now < progress.compared + progress.rest && !lagging_[shard]) || gives_way_to_cut(shard))
+  // A home that is still missing writes must not make its peers send more.
+  const bool hurries = lagging_[shard] && context_.now >= missed_at_ + kPatience;
+  if ((context_.now < progress.compared + progress.rest && !hurries) || gives_way_to_cut(shard))
     return review(shard);
   ++progress.turn;
   const std::vector<SiteId> sources = sources_of(shard);

@@ -182,6 +182,7 @@ class Recovery {
   Instant next_plan_ = kLongAgo;
   Instant next_repair_ = kLongAgo;
   ShardSet lagging_;
+  Instant missed_at_ = kLongAgo;
   Cut cut_{};
   size_t repair_turn_ = 0;
   uint64_t attempts_ = 0;
