@@ -19,7 +19,7 @@ These are the decisions that stand, at least in part. [Replaced decisions, revie
 - **Counting:** [cellular bytes](cellular-bytes.md); [counting on evidence](counting-on-evidence.md); [queues that drop late](queues-that-drop-late.md); [transmit stamps](stamps-as-evidence.md); [second counts](second-counts.md); [keeping a count until it is saved](counts-until-saved.md); [the last wrong bills](last-wrong-bills.md), and [a second look at them](bills-that-stayed.md); [counts that only one car had](tries-and-bursts.md); [seats and greetings](seats-and-greetings.md); [measured figures](measured-figures.md); [evidence that was there](evidence-that-was-there.md); [the outbox](usage-outbox.md), [its pace](outbox-pace.md) and [its shelf](outbox-shelf.md); [whose clock dates a byte](usage-dates.md); [one view of each queue](one-view-of-each-queue.md); [short bills](short-bills.md).
 - **Replication:** [our own and not a store](ledger-replication.md); [who speaks for a site](ledger-incarnations.md); [sites and shards](ledger-sites.md); [epochs and healing](ledger-epochs.md); [founders](ledger-founders.md); [metros](metros.md); [old relays and new disks](old-relays-and-new-disks.md); [failed syncs](failed-syncs.md); [ended epochs](ledger-ended-epochs.md); [three homes and missed ends](three-homes-and-missed-ends.md); [the fleet's mark](fleet-mark.md); [one verdict](one-verdict.md).
 - **Lost disks:** [past the cover](recovery-past-the-cover.md); [no clock dates a loss](losses-without-clocks.md); [stamps](ledger-stamps.md).
-- **The store:** [a log inside SQLite](ledger-store.md); [live entries](live-entries.md); [sorted runs](sorted-runs.md); [damage and full disks](ledger-format-2.md); [keeping every leg](ledger-every-leg.md).
+- **The store:** [a log inside SQLite](ledger-store.md); [live entries](live-entries.md); [sorted runs](sorted-runs.md); [numbered keys](numbered-keys.md); [bills at a cut](bills-at-a-cut.md); [400,000 cars on separate machines](whole-fleet.md); [damage and full disks](ledger-format-2.md); [keeping every leg](ledger-every-leg.md).
 - **Bills:** [closing a day](ledger-closing.md); [a closed day as a file](day-files.md), which is not built; [large bills](streaming-bills.md); [carriers' files](operators-files.md); [rows that are no records](rows-that-are-no-records.md).
 
 ## Security

@@ -3,7 +3,7 @@
 **Decision.** Entries are stored in sorted runs of packed blocks, inside the same SQLite file. The log gives each key once, with a short name. A listing no longer folds its shard.
 Taking the larger total at a majority stays as it was, so the models are unchanged.
 
-**Status.** It stands. [What is left](#what-is-left) is at the end.
+**Status.** It stands. [What was left](#what-is-left) is at the end, and [the whole fleet's run](whole-fleet.md) takes that up.
 
 ## The problem
 
@@ -64,7 +64,7 @@ The fleet's bill took 8.5 and 9.7 s, and 7.5 for the month. The home was back in
 Every car was billed its own count in all three runs. The 25 s that were measured hold one fold of each shard and no merge, so **the 4.4 MB/s lack the merges.**
 Six minutes at a fifth of that load wrote 1.5 MB/s between merges and 1.85 with them, so the first merges would add about 1.6 MB/s, and we calculate as much again for the later ones of a whole day.
 But all shards had been folded in step, and merged within the same 20 s, at 4.2 MB/s. Each shard now has an age of its own, from 12.5 to 20 s. That run was not repeated.
-Its cores were crowded. It lost 0.3% of repairs, most of them while the runs were merged, and 7 of its 13,336 cars were billed other than they counted, though none below what was acknowledged. We did not trace those.
+Its cores were crowded. It lost 0.3% of repairs, most of them while the runs were merged, and 7 of its 13,336 cars were billed other than they counted, though none below what was acknowledged. Those were [the load's own](whole-fleet.md#seven-cars-that-were-billed-less-than-they-counted).
 
 The receipt's 3.6 s are five of the load's rounds, since a busy relay saves a car's report at most every 2.5 s. With 2 s it would be 2.9 s, and 7% more would be sent, which passes 3 MB/s among 30 relays. We left it.
 
