@@ -12,6 +12,7 @@ Cut and slow the network yourself. whole_fleet_table.py reads what all of them h
 
 import argparse
 import csv
+import itertools
 import json
 import lzma
 import os
@@ -177,8 +178,11 @@ class Operator:
         sleep_until(start - LEAD_S / 2)
         self.keep_bill("before")
         sleep_until(start + self.options.asks_from)
-        while time.time() < start + seconds:
-            self.ask("fleet", "ledger", "--format=csv")
+        month = time.strftime("--month=%Y-%m", time.gmtime())
+        for what, *period in itertools.cycle([["fleet"], ["fleet"], ["month", month]]):
+            if time.time() >= start + seconds:
+                break
+            self.ask(what, "ledger", "--format=csv", *period)
             self.ask("status", "status")
             for _ in range(5):
                 self.ask("car", "ledger", "--format=csv", f"--car={random.randint(1, len(self.billed))}")

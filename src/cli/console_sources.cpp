@@ -71,10 +71,9 @@ class Reader {
     const Witnesses witnesses = witnesses_of(city_, member.identity.credential);
     std::string warning;
     const auto attempt = [&](const Filter& rest) -> Result<> {
-      const auto read = [&](const Verdict& before) {
-        return before.archived.and_then([&] { return use({layout, ask, rest, kShardThreads}); });
-      };
-      const Result<Verdict> verdict = judge(witnesses, layout, ask, rest, Purpose::kBill, read);
+      const Result<Verdict> verdict = judge_bill(witnesses, layout, ask, rest, [&](const AskSite& reading) {
+        return use({layout, reading, rest, kShardThreads});
+      });
       if (!verdict) return fail(verdict.error());
       if (const std::optional<Day> day = verdict->recorded.half_closed) return fail(being_closed(*day));
       warning = verdict->warning();

@@ -30,16 +30,11 @@ struct Source {
 // Gives the bill's warning. `keep` gets its lines.
 Result<std::string> read_once(const Source& source, const Filter& filter, const Grouping& grouping,
                               const LineSink& keep) {
-  const AskSite ask = filter.car || source.is_file ? source.ask : as_of_now(source.ask);
-  LastBallots steps(ask);
-  const auto read = [&](const Verdict& before) {
-    return before.archived.and_then([&] {
-      return read_bill_in_slices(source.layout, filter, grouping, filter.car ? steps.next_step() : ask, keep,
-                                 source.threads);
-    });
+  const auto read = [&](const AskSite& ask) {
+    return read_bill_in_slices(source.layout, filter, grouping, ask, keep, source.threads);
   };
-  const Result<Verdict> verdict = judge(source.witnesses, source.layout, ask, filter, Purpose::kBill, read,
-                                        source.threads, filter.car ? &steps : nullptr);
+  const Result<Verdict> verdict =
+      judge_bill(source.witnesses, source.layout, source.ask, filter, read, source.threads);
   if (!verdict) return fail(verdict.error());
   // A backup that overlapped a close has the right totals, and can never be finished.
   if (const std::optional<Day> day = verdict->recorded.half_closed; day && !source.is_file)

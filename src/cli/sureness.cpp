@@ -71,4 +71,16 @@ Result<Verdict> judge(const Witnesses& witnesses, const Layout& layout, const As
   return verdict;
 }
 
+Result<Verdict> judge_bill(const Witnesses& witnesses, const Layout& layout, const AskSite& ask,
+                           const Filter& filter, const std::function<Result<>(const AskSite&)>& read,
+                           size_t threads) {
+  const AskSite at_a_cut = filter.car ? ask : as_of_now(ask);
+  LastBallots steps(ask);
+  const auto reading = [&](const Verdict& before) {
+    return before.archived.and_then([&] { return read(filter.car ? steps.next_step() : at_a_cut); });
+  };
+  return judge(witnesses, layout, at_a_cut, filter, Purpose::kBill, reading, threads,
+               filter.car ? &steps : nullptr);
+}
+
 }  // namespace sidelink::cli

@@ -41,5 +41,10 @@ using Reading = std::function<Result<>(const Verdict& before)>;
 Result<Verdict> judge(const Witnesses& witnesses, const ledger::Layout& layout, const ledger::AskSite& ask,
                       ledger::Filter filter, Purpose purpose, const Reading& read = {},
                       size_t threads = ledger::kShardThreads, ledger::LastBallots* steps = nullptr);
+// The same for a bill, which asks as it is told to: as of one cut, or for one car in few round trips.
+Result<Verdict> judge_bill(const Witnesses& witnesses, const ledger::Layout& layout,
+                           const ledger::AskSite& ask, const ledger::Filter& filter,
+                           const std::function<Result<>(const ledger::AskSite&)>& read,
+                           size_t threads = ledger::kShardThreads);
 
 }  // namespace sidelink::cli

@@ -16,7 +16,7 @@ class LastBallots {
 
  private:
   struct Given {
-    std::tuple<uint64_t, Shard, EpochNumber> about;
+    std::tuple<uint64_t, Shard, EpochNumber, Question::Want> about;
     Answer answer;
   };
 
