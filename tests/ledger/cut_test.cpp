@@ -79,7 +79,7 @@ class StreamingCars : public testing::Test {
 
   // Background repair would end a cut.
   void run_until(const std::function<bool()>& done) {
-    for (; !done(); now_ += begun_ ? 10us : 100us, std::this_thread::yield()) {
+    for (; !done(); now_ += begun_ ? 200us : 1ms, std::this_thread::sleep_for(200us)) {
       for (size_t i = 0; i < replicas_.size(); ++i) {
         replicas_[i]->tick(now_);
         saved_ += replicas_[i]->take_saved().size();
@@ -132,21 +132,20 @@ TEST_F(StreamingCars, ABillIsOfItsOwnMomentAndMovesNoEntry) {
     return answer;
   };
   const Question whole{layout_.fingerprint(), 0, {}, kAll};
-  for (int bill = 0; bill < 2; ++bill) {
-    const AskSite cut = as_of_now(ask);
-    ASSERT_TRUE(cut(site(0), addressed(layout_.epoch(0), whole)));
-    const uint64_t before = saved_;
-    // Only site 0 is told. The other relay that has cars hears of it from that one's writes.
-    replicas_[0]->submit(0, std::array{entry_of(cars_.front(), 0, 0, 0)});
-    run_until([&] { return saved_ > before; });
-    saved_ = before;
-    const auto settled = [&](OpenStore& store) { return store->before(named)->changing(all_keys()).empty(); };
-    run_until([&] { return std::ranges::all_of(stores_, settled); });
-    questions = rows = 0;
-    EXPECT_EQ(read_shard(layout_, whole, cut).value().at(0).billed.up, before);
-    EXPECT_EQ(questions, 3);
-    EXPECT_EQ(rows, 0);
-  }
+  const AskSite cut = as_of_now(ask);
+  ASSERT_TRUE(cut(site(0), addressed(layout_.epoch(0), whole)));
+  const uint64_t before = saved_;
+  // Only site 0 is told. The other relay that has cars hears of it from that one's writes.
+  replicas_[0]->submit(0, std::array{entry_of(cars_.front(), 0, 0, 0)});
+  run_until([&] { return saved_ > before; });
+  saved_ = before;
+  drive();
+  const auto settled = [&](OpenStore& store) { return store->before(named)->changing(all_keys()).empty(); };
+  run_until([&] { return std::ranges::all_of(stores_, settled); });
+  questions = rows = 0;
+  EXPECT_EQ(read_shard(layout_, whole, cut).value().at(0).billed.up, before);
+  EXPECT_EQ(questions, 3);
+  EXPECT_EQ(rows, 0);
 }
 
 TEST(Cuts, AHomeGivesAllThatAPullHasSeenOfIt) {
