@@ -34,7 +34,7 @@ HEAL_AFTER_S = 45
 HTTP_PORT = 9740
 AWAY_S = 10
 LEAD_S = 40  # by which the relays start before the cars
-LAST_S = 60  # and outlast them
+LAST_S = 75  # and outlast them
 LOAD_CORES = 2
 # What real cars send, as in bench/relay/capacity.py.
 TRAFFIC = ("--rounds-per-s=1.39 --report-share=0.86 --feedback-per-s=0.8 --repairs-per-s=5 "
@@ -180,12 +180,13 @@ class Operator:
         sleep_until(start + self.options.asks_from)
         month = time.strftime("--month=%Y-%m", time.gmtime())
         for what, *period in itertools.cycle([["fleet"], ["fleet"], ["month", month]]):
+            cars = [["car", "ledger", "--format=csv", f"--car={car}"]
+                    for car in random.sample(sorted(self.billed), 5)]
+            for command in [[what, "ledger", "--format=csv", *period], ["status", "status"], *cars]:
+                if time.time() < start + seconds:
+                    self.ask(*command)
             if time.time() >= start + seconds:
                 break
-            self.ask(what, "ledger", "--format=csv", *period)
-            self.ask("status", "status")
-            for _ in range(5):
-                self.ask("car", "ledger", "--format=csv", f"--car={random.randint(1, len(self.billed))}")
             time.sleep(3)
         sleep_until(start + seconds + LAST_S / 2)
         self.keep_bill("after")

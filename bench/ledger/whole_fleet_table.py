@@ -118,6 +118,9 @@ def compare_with_cars(results: Path, lost: list[int], spans: list[tuple[float, f
             max(second["p99_ms"] for second in each["reports_by_second"][int(first):int(last)]) / 1e3
             for each in left))
     before, after = (read_bill(results / f"{name}.csv.xz") for name in ("before", "after"))
+    if not before or not after:
+        print("the first or the last bill did not come, so no car is compared")
+        return False
     seeded = sum(int(file.read_text()) for file in results.glob("seeded-*"))
     print("the first bill is what was seeded:", HOMES * before.total() == seeded)
     verdicts: Counter[tuple[str, str]] = Counter()
