@@ -3,6 +3,7 @@
 
 #include "cli/witnesses.h"
 #include "ledger/query/doubts.h"
+#include "ledger/query/last_ballots.h"
 
 namespace sidelink::cli {
 
@@ -37,9 +38,14 @@ enum class Purpose : uint8_t {
 using Reading = std::function<Result<>(const Verdict& before)>;
 
 // Judges what `read`, if there is one, reads of those shards and days. It fails if that does, or if the
-// relays cannot be read.
+// relays cannot be read. A reading of one car may be one of those `steps`.
 Result<Verdict> judge(const Witnesses& witnesses, const ledger::Layout& layout, const ledger::AskSite& ask,
                       ledger::Filter filter, Purpose purpose, const Reading& read = {},
-                      size_t threads = ledger::kShardThreads);
+                      size_t threads = ledger::kShardThreads, ledger::LastBallots* steps = nullptr);
+// The same for a bill, which asks as it is told to: as of one cut, or for one car in few round trips.
+Result<Verdict> judge_bill(const Witnesses& witnesses, const ledger::Layout& layout,
+                           const ledger::AskSite& ask, const ledger::Filter& filter,
+                           const std::function<Result<>(const ledger::AskSite&)>& read,
+                           size_t threads = ledger::kShardThreads);
 
 }  // namespace sidelink::cli

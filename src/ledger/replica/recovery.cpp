@@ -83,6 +83,7 @@ void Recovery::restart() {
 void Recovery::restart(const ShardSet& shards) {
   puller_.cancel(shards);
   loss_recorded_ &= ~shards;
+  lagging_ &= ~shards;
   opening_ &= ~shards;
   voting_early_ &= ~shards;
   context_.held_back &= ~shards;
@@ -193,6 +194,7 @@ void Recovery::tick() {
     next_plan_ =
         context_.ready() && context_.held_back.none() && !seeking ? kNever : context_.now + kPlanInterval;
   }
+  break_off_repairs_for_cut();
   if (context_.now >= next_repair_) repair_next();
   puller_.tick();
 }
@@ -202,8 +204,10 @@ void Recovery::on_result(const PullResult& result) {
   progress.pulling = kNoSite;
   opening_.reset(result.shard);
   if (context_.caught_up[result.shard]) {
-    progress.rests_until =
-        context_.now + std::min(kRestPerLiveRow * static_cast<int>(result.live_rows), kRestMax);
+    progress.compared = context_.now;
+    if (result.merged)
+      progress.rest = std::min(kRestPerLiveRow * static_cast<int>(result.live_rows), kRestMax);
+    if (result.merged && progress.pulls_owed > 0) lagging_[result.shard] = --progress.pulls_owed > 0;
     const bool whole = result.merged && !result.skipped;
     return review(result.shard,
                   whole ? std::optional(SiteIncarnation{result.source, result.life}) : std::nullopt);
@@ -669,6 +673,33 @@ void Recovery::review(Shard shard, std::optional<SiteIncarnation> copied) {
                 [this, shard](const std::vector<SiteId>& to_copy) { copy_from_returned(shard, to_copy); });
 }
 
+// One of so many sources was on the majority's side.
+void Recovery::note_missed(const ShardSet& shards) {
+  if (shards.any()) missed_at_ = context_.now;
+  for (const Shard shard : shards_) {
+    if (!shards[shard] || !context_.caught_up[shard] ||
+        (progress_[shard].rest < kRestMax && !lagging_[shard]))
+      continue;
+    progress_[shard].pulls_owed = context_.layout.homes(shard).size() - context_.layout.majority(shard);
+    lagging_[shard] = progress_[shard].pulls_owed > 0;
+  }
+}
+
+// A bill reads a shard that is being pulled twice, and that takes long if it has many live rows.
+bool Recovery::gives_way_to_cut(Shard shard) const {
+  const Progress& progress = progress_[shard];
+  return context_.cut_is_in_use() && context_.caught_up[shard] && progress.rest == kRestMax &&
+         !lagging_[shard] && context_.now < progress.compared + 3 * kRestMax;
+}
+
+void Recovery::break_off_repairs_for_cut() {
+  if (std::exchange(cut_, context_.cut()) == context_.cut()) return;
+  for (const Shard shard : shards_) {
+    if (gives_way_to_cut(shard) && std::exchange(progress_[shard].pulling, kNoSite) != kNoSite)
+      puller_.cancel(ShardSet().set(shard));
+  }
+}
+
 void Recovery::repair_next() {
   next_repair_ = context_.now + kRepairPeriod / static_cast<int>(std::max<size_t>(shards_.size(), 1));
   if (shards_.empty()) return;
@@ -676,7 +707,10 @@ void Recovery::repair_next() {
   Progress& progress = progress_[shard];
   if (!context_.caught_up[shard] || progress.pulling != kNoSite) return;
   progress.may_pull_again = true;
-  if (context_.now < progress.rests_until) return review(shard);
+  // A home that is still missing writes must not make its peers send more.
+  const bool hurries = lagging_[shard] && context_.now >= missed_at_ + kPatience;
+  if ((context_.now < progress.compared + progress.rest && !hurries) || gives_way_to_cut(shard))
+    return review(shard);
   ++progress.turn;
   const std::vector<SiteId> sources = sources_of(shard);
   const auto source =

@@ -76,6 +76,10 @@ class Recovery {
     return puller_.on_reply(from, incarnation, reply);
   }
   const ShardSet& voting_early() const { return voting_early_; }
+  // It has missed writes of these, and stays a sound home. Those with many live rows are pulled soon, and
+  // count as lagging until then.
+  void note_missed(const ShardSet& shards);
+  const ShardSet& lagging() const { return lagging_; }
   void tick();
   Instant next_wakeup() const;
 
@@ -110,8 +114,10 @@ class Recovery {
     bool disclaiming = false;
     bool disclaimed = false;
     bool may_pull_again = false;
-    Instant rests_until = kLongAgo;  // before it is compared again
-    bool complete = false;           // it only waits for the disk to say that it holds the shard
+    size_t pulls_owed = 0;  // while it lags
+    Instant compared = kLongAgo;
+    Duration rest{};        // before it is compared again
+    bool complete = false;  // it only waits for the disk to say that it holds the shard
 
     bool has_merged(SiteId site) const { return vouched.contains(site) || merged.contains(site); }
   };
@@ -153,6 +159,8 @@ class Recovery {
   bool out_of_patience() const;
   std::vector<SiteId> sources_of(Shard shard) const;
   void forget_outdated_merges(Shard shard, const std::vector<SiteId>& sources);
+  bool gives_way_to_cut(Shard shard) const;
+  void break_off_repairs_for_cut();
   void repair_next();
 
   Context& context_;
@@ -173,6 +181,9 @@ class Recovery {
   Instant behind_since_ = kNever;
   Instant next_plan_ = kLongAgo;
   Instant next_repair_ = kLongAgo;
+  ShardSet lagging_;
+  Instant missed_at_ = kLongAgo;
+  Cut cut_{};
   size_t repair_turn_ = 0;
   uint64_t attempts_ = 0;
 };
