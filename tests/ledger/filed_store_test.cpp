@@ -145,11 +145,10 @@ class TwoFiledDays : public testing::Test {
                                  .want = Question::Want::kStated});
   }
 
+  bool has_given_up_the_shard() { return store().membership().record.held.count() == kShards - 1; }
   // It is as a lost disk for that one shard, and has lost nothing else.
   void expect_to_give_up_the_first() {
-    ASSERT_TRUE(comes_true([&] { return store().damaged(); }));
-    store().replace_damaged_file();
-    ASSERT_TRUE(comes_true([&] { return store().membership().record.held.any(); }));
+    ASSERT_TRUE(comes_true([&] { return has_given_up_the_shard(); }));
     restart_after([] {});
     EXPECT_EQ(~store().membership().record.held, ShardSet().set(kDrawnShard));
     EXPECT_EQ(store().day_files(kDrawnShard, {}, kNoDay).value(), std::vector{days_[1].label});
@@ -166,7 +165,8 @@ class TwoFiledDays : public testing::Test {
 
 TEST_F(TwoFiledDays, AFileThatABillFindsAlteredIsGivenUpAlone) {
   overwrite(path_of(days_[0]), 1200, "altered");
-  ASSERT_FALSE(lines());
+  const Result<Answer> answer = lines();
+  ASSERT_TRUE(!answer || std::ranges::count(answer->files, days_[0].label) == 0);
   expect_to_give_up_the_first();
 }
 
@@ -177,8 +177,16 @@ TEST_F(TwoFiledDays, SoIsOneThatOnlyTheScrubReads) {
 
 TEST_F(TwoFiledDays, SoIsOneThatIsMissingAtTheStart) {
   restart_after([&] { fs::remove(path_of(days_[0])); });
-  EXPECT_FALSE(store().scan(kEverything, [](const Row&) {}));
+  EXPECT_TRUE(!store().scan(kEverything, [](const Row&) {}) || has_given_up_the_shard());
   expect_to_give_up_the_first();
+}
+
+TEST_F(TwoFiledDays, AllThatAreCutShortAreGivenUpTogether) {
+  restart_after([&] {
+    for (const DrawnDay& drawn : days_) fs::resize_file(path_of(drawn), 0);
+  });
+  ASSERT_TRUE(comes_true([&] { return has_given_up_the_shard(); }));
+  EXPECT_EQ(files_of(store()), 0);
 }
 
 TEST_F(TwoFiledDays, ALedgerThatIsLostTakesInTheSoundFilesThatAreLeft) {

@@ -8,7 +8,8 @@ from fleet import FleetTest, until
 
 FLEET = Path(__file__).parent / "version-8"
 CLOSED = Path(__file__).parents[1] / "ledger/version-8"
-BILLS = {"cars.csv": "car", "sites.csv": "site", "bill.csv": "car,day,site", "streams.csv": "car,day,stream,site"}
+BILLS = {"cars.csv": "car", "sites.csv": "site", "bill.csv": "car,day,site",
+         "streams.csv": "car,day,stream,site"}
 FILES = 5  # each car is in another shard
 
 
@@ -29,7 +30,8 @@ class FromTheLastRelease(FleetTest):
 
     def expect_the_released_bills(self) -> None:
         for name, by in BILLS.items():
-            self.assertEqual(self.sidelink("ledger", "--format=csv", f"--by={by}"), (CLOSED / name).read_text())
+            bill = self.sidelink("ledger", "--format=csv", f"--by={by}")
+            self.assertEqual(bill, (CLOSED / name).read_text())
 
     def test_they_become_files_and_one_that_is_damaged_is_fetched_again(self) -> None:
         until("each relay has the files", lambda: all(len(self.files(site)) == FILES for site in range(3)))
@@ -51,3 +53,15 @@ class FromTheLastRelease(FleetTest):
         self.expect_the_released_bills()
         until("it has the very files", lambda: self.files(0) == sound)
         self.assertEqual(list(days.parent.glob("damaged-*.db")), [])
+
+    def test_relays_that_each_lack_another_file_all_get_theirs_back(self) -> None:
+        until("each relay has the files", lambda: all(len(self.files(site)) == FILES for site in range(3)))
+        sound = self.files(0)
+        for relay in self.relays:
+            self.assertEqual(relay.stop(), 0)
+        for site, relay in enumerate(self.relays):
+            (self.folder / f"data/relay-{site}/days" / sorted(sound)[site]).unlink()
+            relay.start()
+        until("each has them again", lambda: all(self.files(site) == sound for site in range(3)))
+        until("the relays are ready", lambda: all(relay.ready() for relay in self.relays))
+        self.expect_the_released_bills()

@@ -114,7 +114,9 @@ Result<> Filer::take_stock(Shard shard) {
   lock.unlock();
   std::set<fs::path> unnamed(found.begin(), found.end());
   for (const DayLabel& label : labels) {
-    if (unnamed.erase(folder_.path_of(label)) == 0) check(shard, label.statement);
+    std::error_code missing;
+    unnamed.erase(folder_.path_of(label));
+    if (fs::file_size(folder_.path_of(label), missing) != label.bytes) check(shard, label.statement);
   }
   for (const fs::path& path : unnamed) {
     if (stopping_) return {};

@@ -149,8 +149,8 @@ bool LedgerFile::give_up_files(const DayLabel& damaged) {
   for (size_t shard = 0; shard < kShards; ++shard) {
     std::vector<DayLabel> lost = files_.labels(shard);
     std::erase_if(lost, [&](const DayLabel& label) {
-      std::error_code ignored;
-      return label != damaged && std::filesystem::exists(files_.folder().path_of(label), ignored);
+      const Result<DayFile> file = files_.folder().open(label);
+      return label != damaged && (file || is_want_of_means(file.error()));
     });
     if (lost.empty()) continue;
     const std::vector<Proposal> decided = closed_days(shard).decided();

@@ -149,6 +149,11 @@ void StoreFile::look_after(bool may_replace) {
   if (const Trouble found = found_by_reader_.exchange(Trouble::kNone); found != Trouble::kNone && !damaged_)
     handle(found,
            found == Trouble::kChange ? "a query found another file there" : "a query could not read it");
+  // Homes that each lack another day would otherwise wait for each other, in every shard.
+  if (damaged_ && has_cover_) {
+    const std::scoped_lock lock(file_mutex_);
+    set_day_aside();
+  }
   if (damaged_ && may_replace) set_aside();
   if (damaged_ && retry_at_ && Clock::now() >= *retry_at_) {
     try {
@@ -187,6 +192,8 @@ void StoreFile::handle(Trouble trouble, const std::string& cause) {
     damaged_ = true;
     give_up();
     retry_at_ = unreadable ? std::optional(Clock::now() + read_patience_ / 2) : std::nullopt;
+    if (!unreadable && !damaged_itself_)
+      return log_once(fmt::format("a closed day's file is damaged ({})", cause));
     spdlog::error(
         "{} is damaged ({}); it stays in place until enough other relays have sound files to rebuild it from",
         file_.string(), cause);
@@ -196,7 +203,9 @@ void StoreFile::handle(Trouble trouble, const std::string& cause) {
 }
 
 void StoreFile::give_up() {
+  constexpr size_t kSitesWithCoverMin = 3;
   std::unique_lock lock(mutex_);
+  if (!membership_.sites.empty()) has_cover_ = membership_.sites.size() >= kSitesWithCoverMin;
   membership_ = {};
   lock.unlock();
   readable_ = false;

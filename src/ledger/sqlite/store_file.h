@@ -4,7 +4,7 @@
 //   the disk is full, or fails      jobs fail, and each batch tries again
 //   a sync fails                    it is opened anew, which writes all of SQLite's log again
 //   it reads wrong twice            it is given up as damaged, and set aside once the replica allows
-//   so does a closed day's file     the same, but only that file is set aside
+//   so does a closed day's file     only that file is set aside, and at once unless the fleet has no cover
 //   reads keep failing              the same, but it is taken back if it opens again first
 //   it is deleted or put back       it is opened anew, as a disk that holds nothing for sure
 //   it is another fleet's           it is never used
@@ -75,6 +75,7 @@ class StoreFile {
   bool synced_ = false;  // since the writer was opened
   bool unseen_ = false;  // the replica does not know what the file says
   bool changed_ = false;
+  bool has_cover_ = false;                     // other relays should have whatever this one gives up
   std::optional<Clock::time_point> retry_at_;  // of a file that was given up only because reads failed
   Clock::time_point misread_first_, misread_last_;
 
