@@ -26,7 +26,8 @@ before the first file could be written, and any slip would have lost a closed da
 2. **Files merge as rows do.** A new file of a statement takes the place of the old, and what only the old one had goes into the table. So a part of a statement, or the entries that an old archive brings back, need no case of their own.
 3. **`ledger.db` names its files.** A file is synced before the commit that names it and drops its rows, and is deleted only after the commit that no longer does. A crash can leave only a file too many, which is taken in at the next start.
    Without that table a deleted file would go unseen, and its home would go on voting. Listing a shard would also have to open 548 files.
-4. **A damaged or missing file costs its shard's standing, and nothing else.** The relay waits until the others are sound, as for a damaged `ledger.db`. One commit then drops the file and the claim to hold that shard.
+4. **A damaged or missing file costs its shard's standing, and nothing else.** One commit drops the file, any others that do not open, and the claim to hold their shards.
+   A fleet of under three relays waits for a restore instead, since it would lose its open days' sureness for good.
    A statement without a manifest is the exception, and costs the whole ledger, since nothing would show a bill that it is missing. So does a file whose reads keep failing, though the new ledger takes in the sound files.
 5. **One home's lines are believed only for a file that the closer's manifest fits,** by weight, and by hash where it has one. A manifest that a restore made is not enough, since it says only what that backup had.
 
@@ -42,14 +43,32 @@ The tests convert the released folders of formats 2 to 8 with the power cut agai
 
 ## Figures
 
-FIGURES
+`bench/ledger/months.py` ran real relays that are 40 to 80 ms apart, on a quiet machine of 32 cores: fabad1ac and 14300a85 in turn, three times each. These are medians, and the worst runs took up to 18% more CPU.
+CPU time is that of the command and of all relays, their idling included. Cars had 1.5 streams a day, so the legs are small; no such bill reads them. Each fleet began as rows, and every bill had the same bytes before and after.
+
+| 31 days | | before: s, CPU-s, MB | after | DuckDB 1.5.1: CPU-s, MB |
+| --- | --- | --- | --- | --- |
+| 40,000 cars, 30 relays | by car | 5.9, 19.1, 276 | 4.1, 10.4, 121 | 0.18, 88 |
+| | by site | 10.8, 27.1, 545 | 2.4, 6.8, 91 | 0.10, 79 |
+| | one car | 1.3, 2.4, 48 | 1.1, 2.2, 46 | 0.05, 55 |
+| 400,000 cars, 30 relays | by car | not run | 5.0, **14.5**, **410** | 1.5, 376 |
+| | by site | not run | 2.4, 7.1, 91 | 0.7, 305 |
+| | one car | not run | 1.1, 2.2, **47** | 0.04, 56 |
+| one shard of 4 million, 5 relays | by car | 6.1, 10.1, 419 | 4.4, 5.5, 100 | 0.08, 68 |
+| | by site | 23.9, 18.6, 436 | 2.4, 4.4, 87 | 0.06, 64 |
+| | one car | 2.5, 3.1, 154 | 1.3, 1.4, **43** | 0.03, 55 |
+
+**By car misses its limits** of 10 CPU-s and 300 MB, and one car's month misses 30 MB. Ten times the cars cost 1.4 and 1.04 times as much, so what is left is mostly the cost of any bill: about 7 CPU-s for thousands of questions
+and 256 threads, and 45 MB for one car. The 360,000 more cars add 4 CPU-s by car, where DuckDB adds 1.3. The memory by car was not traced. `plan_slices` still guesses 100 cars in a shard, which is the likely cause, and a bill by car, day and site took 3.3 GB.
+
+Converting the 400,000 cars' month took 112 s and 1,071 CPU-s on the 30 relays, in at most 76 MB each. That was run once, beside other work, and includes their first catching up.
 
 ## Old ballots
 
 After 548 days the files were no longer the cost. A bill reads each shard's ballots about six times, each from three homes, and the hash had doubled their size.
 Now one home gives them and the others a digest from their table. A command that knows ballots of that digest asks only for digests, and its copies share them. Anything else is read as before, for one more round trip.
 
-BALLOTS
+With 548 days of an almost empty fleet on three relays, one bill of every shard went from 5.8 to 2.5 CPU-s, and from 425 to 184 MB. Each was run once, on four busy cores, and the later build also keeps `stamps-seen` in denser sets.
 
 ## What lost
 
@@ -59,6 +78,7 @@ BALLOTS
 
 ## Wrong guesses
 
+- That a bad file could wait until the other relays are sound, as a damaged `ledger.db` does. A tester deleted a different file on each relay, and all waited for each other, in every shard. The same can still happen with days that have no manifest.
 - That homes must agree on a converted day's hash. The manifest's weight already says what is whole, and packing is repeatable.
 - That a car with late entries in a statement has its legs. The first check of wholeness took one for the other, and a test that drops each row in turn found it.
 - That one checkpoint after `VACUUM` shrinks the file. Any reader holds it up, and the packing thread is one at every start.
