@@ -107,7 +107,7 @@ const ClosedDays::State& ClosedDays::state(Day day) const {
 }
 
 std::optional<Day> ClosedDays::first_fenced(Day first, Day last) const {
-  for (auto it = first_from(first); it != days_.end() && it->first <= last; ++it) {
+  for (auto it = first_from(first); it != begun().end() && it->first <= last; ++it) {
     if (it->second.stage < CloseStage::kDecided) return it->first;
   }
   return std::nullopt;
