@@ -58,7 +58,7 @@ class StoreFile {
   void handle(Trouble trouble, const std::string& cause);
   void give_up();
   void set_aside();
-  bool set_day_aside();
+  bool set_day_aside(bool allowed);
   void keep_log_short();
   void log_once(const std::string& news);
   std::unique_ptr<LedgerFile> take_reader();
@@ -75,7 +75,7 @@ class StoreFile {
   bool synced_ = false;  // since the writer was opened
   bool unseen_ = false;  // the replica does not know what the file says
   bool changed_ = false;
-  bool has_cover_ = false;                     // other relays should have whatever this one gives up
+  bool lacks_cover_ = false;                   // so no day's file is given up until the replica allows
   std::optional<Clock::time_point> retry_at_;  // of a file that was given up only because reads failed
   Clock::time_point misread_first_, misread_last_;
 
