@@ -26,8 +26,7 @@ before the first file could be written, and any slip would have lost a closed da
 2. **Files merge as rows do.** A new file of a statement takes the place of the old, and what only the old one had goes into the table. So a part of a statement, or the entries that an old archive brings back, need no case of their own.
 3. **`ledger.db` names its files.** A file is synced before the commit that names it and drops its rows, and is deleted only after the commit that no longer does. A crash can leave only a file too many, which is taken in at the next start.
    Without that table a deleted file would go unseen, and its home would go on voting. Listing a shard would also have to open 548 files.
-4. **A damaged or missing file costs its shard's standing, and nothing else.** One commit drops the file, any others that do not open, and the claim to hold their shards.
-   A fleet of under three relays waits for a restore instead, since it would lose its open days' sureness for good.
+4. **A damaged or missing file costs its shard's standing, and nothing else.** The relay waits until the others are sound, as for a damaged `ledger.db`. One commit then drops the file, any others that do not open, and the claim to hold their shards.
    A statement without a manifest is the exception, and costs the whole ledger, since nothing would show a bill that it is missing. So does a file whose reads keep failing, though the new ledger takes in the sound files.
 5. **One home's lines are believed only for a file that the closer's manifest fits,** by weight, and by hash where it has one. A manifest that a restore made is not enough, since it says only what that backup had.
 
@@ -78,7 +77,9 @@ With 548 days of an almost empty fleet on three relays, one bill of every shard 
 
 ## Wrong guesses
 
-- That a bad file could wait until the other relays are sound, as a damaged `ledger.db` does. A tester deleted a different file on each relay, and all waited for each other, in every shard. The same can still happen with days that have no manifest.
+- That a bad file could wait until the other relays are sound, as a damaged `ledger.db` does. A tester deleted a different file on each relay, and all waited for each other, in every shard. **That is still so.**
+  Giving the file up at once (a07399b4, with a test on real relays) healed them in one run, but in the next all three recorded a loss past the cover, which puts open days in doubt for good. The cause was not traced.
+  A guess is that a store shows an empty membership for a moment, so that each looks emptied in every shard. Waiting loses nothing, so it stayed. The mend is to give up one shard without giving up the ledger.
 - That homes must agree on a converted day's hash. The manifest's weight already says what is whole, and packing is repeatable.
 - That a car with late entries in a statement has its legs. The first check of wholeness took one for the other, and a test that drops each row in turn found it.
 - That one checkpoint after `VACUUM` shrinks the file. Any reader holds it up, and the packing thread is one at every start.

@@ -145,10 +145,14 @@ class TwoFiledDays : public testing::Test {
                                  .want = Question::Want::kStated});
   }
 
-  bool has_given_up_the_shard() { return store().membership().record.held.count() == kShards - 1; }
+  void let_it_give_up_the_shard() {
+    ASSERT_TRUE(comes_true([&] { return store().damaged(); }));
+    store().replace_damaged_file();
+    ASSERT_TRUE(comes_true([&] { return store().membership().record.held.any(); }));
+  }
   // It is as a lost disk for that one shard, and has lost nothing else.
   void expect_to_give_up_the_first() {
-    ASSERT_TRUE(comes_true([&] { return has_given_up_the_shard(); }));
+    ASSERT_NO_FATAL_FAILURE(let_it_give_up_the_shard());
     restart_after([] {});
     EXPECT_EQ(~store().membership().record.held, ShardSet().set(kDrawnShard));
     EXPECT_EQ(store().day_files(kDrawnShard, {}, kNoDay).value(), std::vector{days_[1].label});
@@ -177,7 +181,7 @@ TEST_F(TwoFiledDays, SoIsOneThatOnlyTheScrubReads) {
 
 TEST_F(TwoFiledDays, SoIsOneThatIsMissingAtTheStart) {
   restart_after([&] { fs::remove(path_of(days_[0])); });
-  EXPECT_TRUE(!store().scan(kEverything, [](const Row&) {}) || has_given_up_the_shard());
+  EXPECT_FALSE(store().scan(kEverything, [](const Row&) {}));
   expect_to_give_up_the_first();
 }
 
@@ -185,7 +189,7 @@ TEST_F(TwoFiledDays, AllThatAreCutShortAreGivenUpTogether) {
   restart_after([&] {
     for (const DrawnDay& drawn : days_) fs::resize_file(path_of(drawn), 0);
   });
-  ASSERT_TRUE(comes_true([&] { return has_given_up_the_shard(); }));
+  ASSERT_NO_FATAL_FAILURE(let_it_give_up_the_shard());
   EXPECT_EQ(files_of(store()), 0);
 }
 

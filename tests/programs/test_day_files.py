@@ -53,15 +53,3 @@ class FromTheLastRelease(FleetTest):
         self.expect_the_released_bills()
         until("it has the very files", lambda: self.files(0) == sound)
         self.assertEqual(list(days.parent.glob("damaged-*.db")), [])
-
-    def test_relays_that_each_lack_another_file_all_get_theirs_back(self) -> None:
-        until("each relay has the files", lambda: all(len(self.files(site)) == FILES for site in range(3)))
-        sound = self.files(0)
-        for relay in self.relays:
-            self.assertEqual(relay.stop(), 0)
-        for site, relay in enumerate(self.relays):
-            (self.folder / f"data/relay-{site}/days" / sorted(sound)[site]).unlink()
-            relay.start()
-        until("each has them again", lambda: all(self.files(site) == sound for site in range(3)))
-        until("the relays are ready", lambda: all(relay.ready() for relay in self.relays))
-        self.expect_the_released_bills()

@@ -11,7 +11,6 @@ namespace {
 
 constexpr int kScanStepsBetweenPauses = 10'000;  // about a thousand rows
 constexpr size_t kIdleReadersMax = 6;
-constexpr size_t kSitesWithCoverMin = 3;
 
 // Damage is proven only if it shows again when the same pages are read a second time.
 template <typename Work>
@@ -150,11 +149,6 @@ void StoreFile::look_after(bool may_replace) {
   if (const Trouble found = found_by_reader_.exchange(Trouble::kNone); found != Trouble::kNone && !damaged_)
     handle(found,
            found == Trouble::kChange ? "a query found another file there" : "a query could not read it");
-  // Homes that each lack another day would otherwise wait for each other, in every shard.
-  if (damaged_ && !lacks_cover_) {
-    const std::scoped_lock lock(file_mutex_);
-    set_day_aside(false);
-  }
   if (damaged_ && may_replace) set_aside();
   if (damaged_ && retry_at_ && Clock::now() >= *retry_at_) {
     try {
@@ -193,8 +187,6 @@ void StoreFile::handle(Trouble trouble, const std::string& cause) {
     damaged_ = true;
     give_up();
     retry_at_ = unreadable ? std::optional(Clock::now() + read_patience_ / 2) : std::nullopt;
-    if (!unreadable && !damaged_itself_)
-      return log_once(fmt::format("a closed day's file is damaged ({})", cause));
     spdlog::error(
         "{} is damaged ({}); it stays in place until enough other relays have sound files to rebuild it from",
         file_.string(), cause);
@@ -225,7 +217,7 @@ void StoreFile::close() {
 // The replica has known since the damage was found that this disk holds nothing.
 void StoreFile::set_aside() {
   const std::scoped_lock lock(file_mutex_);
-  if (set_day_aside(true)) return;
+  if (set_day_aside()) return;
   const Result<std::filesystem::path> aside = folder_->set_file_aside();
   if (!aside) return log_once(aside.error().message);
   log_once(fmt::format("{} is now {}, and is being rebuilt from the other relays", file_.string(),
@@ -235,7 +227,7 @@ void StoreFile::set_aside() {
 }
 
 // Says whether that was enough, or may yet be.
-bool StoreFile::set_day_aside(bool allowed) {
+bool StoreFile::set_day_aside() {
   std::unique_lock lock(mutex_);
   const std::optional<DayLabel> day = damaged_day_;
   lock.unlock();
@@ -243,8 +235,6 @@ bool StoreFile::set_day_aside(bool allowed) {
   try {
     rewrite_log(file_, vfs_);
     LedgerFile file(file_, Database::Access::kWrite, vfs_, fleet_);
-    lacks_cover_ = !allowed && file.membership().sites.size() < kSitesWithCoverMin;
-    if (lacks_cover_) return false;
     damaged_itself_ = !file.give_up_files(*day);
   } catch (const DatabaseError& error) {
     damaged_itself_ = error.damaged();

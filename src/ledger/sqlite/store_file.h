@@ -4,7 +4,7 @@
 //   the disk is full, or fails      jobs fail, and each batch tries again
 //   a sync fails                    it is opened anew, which writes all of SQLite's log again
 //   it reads wrong twice            it is given up as damaged, and set aside once the replica allows
-//   so does a closed day's file     only that file is set aside, and at once unless the fleet has no cover
+//   so does a closed day's file     the same, but only that file is set aside
 //   reads keep failing              the same, but it is taken back if it opens again first
 //   it is deleted or put back       it is opened anew, as a disk that holds nothing for sure
 //   it is another fleet's           it is never used
@@ -58,7 +58,7 @@ class StoreFile {
   void handle(Trouble trouble, const std::string& cause);
   void give_up();
   void set_aside();
-  bool set_day_aside(bool allowed);
+  bool set_day_aside();
   void keep_log_short();
   void log_once(const std::string& news);
   std::unique_ptr<LedgerFile> take_reader();
@@ -75,7 +75,6 @@ class StoreFile {
   bool synced_ = false;  // since the writer was opened
   bool unseen_ = false;  // the replica does not know what the file says
   bool changed_ = false;
-  bool lacks_cover_ = false;                   // so no day's file is given up until the replica allows
   std::optional<Clock::time_point> retry_at_;  // of a file that was given up only because reads failed
   Clock::time_point misread_first_, misread_last_;
 
