@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "car/channel/study.h"
 namespace sidelink::car {
 namespace {
 
@@ -63,7 +62,7 @@ void AirGauge::note_reading(double busy_share, Instant now) {
 bool AirGauge::has_readings(Instant now) const { return now - read_at_ < kReadingLasts; }
 
 std::optional<double> AirGauge::foreign_load(Instant now) const {
-  if (!has_readings(now) || read_for_ < from_ms(X("KNOWN", 500))) return {};
+  if (!has_readings(now) || read_for_ < kForeignKnownAfter) return {};
   return std::max(foreign_busy_, 0.0) / (slots_ ? 1 : kSensedShare);
 }
 

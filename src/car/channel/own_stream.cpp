@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "car/channel/study.h"
 #include "wire/direct.h"
 
 namespace sidelink::car {
@@ -51,14 +50,7 @@ void OwnStream::expect_bytes_per_s(double rate) {
 void OwnStream::note_piece(const SourceFrame& piece) {
   frame_bytes_ += static_cast<double>(piece.bytes.size());
   if (piece.more) return;
-  if (asked_bytes_ > 0 && X("GUESS", 0) > 0 && keeps_true_ && (!begun_ || (frames_learnt_ <= X("FIRST", 4) && !piece.reference))) {
-    guess_ = frame_bytes_ > 1.1 * asked_bytes_ ? airtime_.of_frame(X("GUESS", 0) * frame_bytes_) : 0us;
-    frames_learnt_ = X("FIRST", 4);
-  } else if (asked_bytes_ > 0 && begun_) {
-    frames_learnt_ = std::min(frames_learnt_ + 1, kTrueSizeMemory);
-    learn_true_size(frame_bytes_);
-  }
-  if (begun_ && piece.reference) guess_ -= guess_ / int(X("FADE", 32));
+  if (asked_bytes_ > 0) learn_true_size(frame_bytes_);
   sizes_seen_ = std::min(sizes_seen_ + 1, kSizeMemory);
   usual_bytes_per_s_ += (std::exchange(frame_bytes_, 0) / period_s_ - usual_bytes_per_s_) / sizes_seen_;
 }
@@ -75,7 +67,7 @@ void OwnStream::note_capture(Instant capture) {
   if (!odd || periods_seen_ == 0) period_s_ += error_s / std::max(periods_seen_, 1.0);
 }
 
-void OwnStream::note_asked(size_t bytes, bool begun) { asked_bytes_ = static_cast<double>(bytes); begun_ = begun; }
+void OwnStream::note_asked(size_t bytes) { asked_bytes_ = static_cast<double>(bytes); }
 
 void OwnStream::learn_true_size(double bytes) {
   const bool over = bytes > (1 + kExcessBorne) * asked_bytes_;
@@ -85,18 +77,10 @@ void OwnStream::learn_true_size(double bytes) {
     seen = (halved_ ? 1 : kHopefulShare) * std::min(bytes, true_frame_bytes());
   // Another encoder that mostly obeys would do so at any size, and its key frames would shrink with the rest.
   if (!keeps_true_ && oversized_ < 0.5) seen = bytes * least_frame_bytes() / asked_bytes_;
-  const double memory = frames_learnt_;
-  if (X("AGE", 0) > 0 && keeps_true_) {
-    const double age = X("AGE", 0);
-    const Duration now_halved = airtime_.of_frame(std::max(2 * least_frame_bytes(), halved_ ? bytes : age * seen));
-    halved_airtime_ = std::max(halved_airtime_, airtime_.of_frame(2 * least_frame_bytes()));
-    halved_airtime_ += from_ms(to_ms(now_halved - halved_airtime_) / memory);
-    if (halved_) seen = over ? bytes / age : std::max(least_frame_bytes(), X("HOPE", 0.5) * bytes);
-  }
-  true_bytes_ = std::lerp(true_frame_bytes(), seen, 1 / memory);
+  true_bytes_ = std::lerp(true_frame_bytes(), seen, 1 / kTrueSizeMemory);
   const Duration least = airtime_.of_frame(least_frame_bytes());
   true_airtime_ = std::max(true_airtime_, least);
-  true_airtime_ += from_ms(to_ms(airtime_.of_frame(seen) - true_airtime_) / memory);
+  true_airtime_ += from_ms(to_ms(airtime_.of_frame(seen) - true_airtime_) / kTrueSizeMemory);
 }
 
 // In slots a lean frame has a reserved block, so a smaller one frees nothing, and an older reference pushes a
@@ -153,11 +137,9 @@ wire::Need OwnStream::need() const {
   if (!narrows_) return {most, most, period()};
   const double small = std::min(load_of(smallest()), most - kLoadStep);
   // Half as many frames must still make the least rate.
-  const Duration halved = std::max(X("AGE", 0) > 0 ? halved_airtime_ : smallest(), airtime_.of_frame(2 * least_frame_bytes())) / 2;
-  const bool halves = can_halve() && to_ms(halved) < X("HALVE", 0.7) * to_ms(smallest());
-  const double least = halves ? std::min(load_of(halved), small - kLoadStep) : small;
-  const double more = std::min(std::max(0.0, load_of(guess_ * (can_halve() ? 5 : 7) / 10) - least), std::max(0.0, most - kLoadStep - small));
-  return {least + more, most, period(), small + more};
+  const Duration halved = std::max(smallest(), airtime_.of_frame(2 * least_frame_bytes())) / 2;
+  const bool halves = can_halve() && to_ms(halved) < kHalvedShareMax * to_ms(smallest());
+  return {halves ? std::min(load_of(halved), small - kLoadStep) : small, most, period(), small};
 }
 
 std::optional<double> OwnStream::frame_bytes_at(double load) const {

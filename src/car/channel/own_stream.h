@@ -22,7 +22,7 @@ class OwnStream {
   void note_capture(Instant capture);
   // The next frame is asked for so many bytes, or 0 if it has its full size. If frames come out larger than
   // they are asked to be, the stream claims what they really take.
-  void note_asked(size_t bytes, bool begun = true);
+  void note_asked(size_t bytes);
 
   // Its video may be on the air for that share of the time, so it needs no more.
   void set_limit(double share) { limit_ = share; }
@@ -88,10 +88,6 @@ class OwnStream {
   double asked_bytes_ = 0;  // of the newest frame; 0 if it is not narrowed
   double true_bytes_ = 0;   // what its smallest frames take, as far as that has shown
   Duration true_airtime_{};
-  bool begun_ = false;
-  double frames_learnt_ = 32;
-  Duration guess_{};
-  Duration halved_airtime_{};
   double oversized_ = 0;  // the share of recent frames that were larger than was asked
 };
 

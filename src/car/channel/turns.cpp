@@ -7,7 +7,6 @@
 #include "base/frame.h"
 #include "base/random.h"
 
-#include "car/channel/study.h"
 namespace sidelink::car {
 namespace {
 
@@ -65,7 +64,7 @@ Spans spans_ahead(const WaitingFrame& frame, std::span<const Neighbour> neighbou
     for_each_turn(each.turn, each.need.period, {now - guard, frame.latest + frame.length},
                   [&](const Turn& turn, bool begun) {
                     if (begun || is_ahead(turn, each.stream, frame))
-                      taken.push_back({turn.start - guard * int(X("GBEFORE", 0)), turn.end + guard});
+                      taken.push_back({turn.start, turn.end + guard});
                   });
   }
   return taken;
@@ -84,7 +83,7 @@ Instant choose_start(const WaitingFrame& frame, std::span<const Neighbour> neigh
   const auto streams =
       1 + std::ranges::count_if(neighbours, [&](const Neighbour& each) { return each.on_air(now); });
   const Duration guard =
-      std::min(from_ms(X("GMAX", 1.2)), std::chrono::round<Duration>(frame.period * X("GSHARE", 0.25)) / streams);
+      std::min(kGuardMax, std::chrono::round<Duration>(frame.period * kGuardsShare) / streams);
   Spans taken = spans_ahead(frame, neighbours, guard, now);
   std::ranges::sort(taken, {}, &Gap::until);
   Instant best = now;

@@ -1,6 +1,5 @@
 #include "car/receiving/receiver.h"
 
-#include "car/channel/study.h"
 namespace sidelink::car {
 namespace {
 
@@ -441,14 +440,13 @@ wire::Feedback Receiver::compose(Instant now) const {
 }
 
 void Receiver::send_direct(wire::Feedback feedback, Instant now) {
-  WHY("fb req%d routine%d young%d burst%d key%d owed%d told%d leave%d\n", !feedback.requests.empty(), now >= feedback_at_, now - joined_at_ < kYouth, detector_.loss_now() > 0, assembler_.key_wanted(), complaint_owed_, complains_told_, feedback.leaving);
   if (now >= feedback_at_) {
     // Airtime is not free, so on a settled link only every second feedback asks for a notice.
     const Duration since_notice = now - last_direct_notice_;
     const bool crowded = context_.channel.is_crowded(now);
-    const Duration gap = crowded || context_.air.is_busy(now) ? from_ms(X("FB", 225)) : kFeedbackGap;
+    const Duration gap = crowded || context_.air.is_busy(now) ? kFeedbackGapCrowded : kFeedbackGap;
     const bool young = now - joined_at_ < kYouth;
-    feedback.notice_wanted = since_notice > from_ms(X("NW", 225)) || young || feedback.searching;
+    feedback.notice_wanted = since_notice > gap || young || feedback.searching;
     if (feedback.notice_wanted) feedback.clock_gain = clock_.gain(frame_clock_.newest_capture());
     const bool unanswered = since_notice > gap * 5 / 2;
     feedback_at_ = now + (young || unanswered ? gap / (young ? kYoungFeedbacks : 3) : gap);

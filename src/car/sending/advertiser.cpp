@@ -2,7 +2,6 @@
 
 #include <bit>
 
-#include "car/channel/study.h"
 namespace sidelink::car {
 namespace {
 
@@ -24,7 +23,7 @@ constexpr double kForeignNews = 0.05;
 
 void Advertiser::advertise(Vacancy vacancy, Instant now) {
   const wire::Claim claim = context_.channel.claim(now);
-  const bool new_standing = (X("RESIGN", 0) > 0 && claim.standing >= wire::Standing::kSending && claim.need.load_least > X("RESIGN", 0) * offer_.claim.need.load_least) || claim.standing != offer_.claim.standing ||
+  const bool new_standing = claim.standing != offer_.claim.standing ||
                             (claim.standing == wire::Standing::kWaiting && claim.wish > offer_.claim.wish);
   // A car that is alone has nobody to tell that it has begun, and those who wanted it have joined.
   const bool in_company = context_.channel.hears_offers(now);

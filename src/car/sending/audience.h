@@ -16,7 +16,6 @@
 #include "wire/channel.h"
 #include "wire/joining.h"
 
-#include "car/channel/study.h"
 namespace sidelink::car {
 
 // One receiver, as its sender knows it.
@@ -55,7 +54,7 @@ struct Watcher {
 
   // As its deadlines have it.
   wire::Stamp its_time(Instant ours) const { return clock.to_peer(wire::stamp(ours)) + clock_gain; }
-  bool blind(Instant now) const { return now - last_direct > from_ms(X("BLIND", 250)); }
+  bool blind(Instant now) const { return now - last_direct > kBlindAfter; }
   bool deaf() const { return state.burst_loss > kOutageLoss; }  // though we may hear it
   int64_t held() const { return credit - spent - returned; }
   bool lacks_first_credit() const { return !funded; }

@@ -147,11 +147,6 @@ int64_t Budget::lendable() const {
   return std::max<int64_t>(static_cast<int64_t>(sure) - kInFlightBytes, 0);
 }
 
-double Budget::lasting_bytes_per_s() const {
-  const auto window = static_cast<double>(lendable() - lent_ - failover_bytes_);
-  return std::max(0.0, window / to_seconds(kBudgetWindow) - upkeep_bytes_per_s_);
-}
-
 int64_t Budget::available(Instant now) const {
   // A window keeps whatever the floor promised it if the source then falls short, unless we had a hand in
   // that. Only upkeep uses this, so that a dark camera keeps its repair path.

@@ -55,10 +55,6 @@ class Budget final : public Allowance {
   // bytes, since upkeep has those again every few seconds.
   int64_t available_for_rescue(double hunger, Instant now) const;
 
-  // What repairs could take each second for ever, at the rate that is counted on.
-  double lasting_bytes_per_s() const;
-  int64_t failover_bytes() const { return failover_bytes_; }
-
   // As available_for_repairs(), but ignoring the cap over the stream's life. A small frame earns less than
   // the open windows counted on, so it uses up their room, but it takes nothing from what has been earned.
   int64_t available_for_shrinking(Instant now) const;

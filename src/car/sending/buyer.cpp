@@ -1,6 +1,5 @@
 #include "car/sending/buyer.h"
 
-#include "car/channel/study.h"
 namespace sidelink::car {
 namespace {
 
@@ -52,15 +51,7 @@ Asks Buyer::choose(const SentFrame& frame, const Asks& asks, Instant now) {
   if (singles.empty()) return {};
 
   const int64_t available = budget_.available_for_rescue(0, now);
-  double frame_price = price(frame, asks, now);
-  const bool paced = X("PACE", 0) != 0 && context_.channel.is_crowded(now) && can_shrink_;
-  const double rate = budget_.lasting_bytes_per_s() * X("RATE", 1);
-  paced_ = std::min(paced_ + rate * to_seconds(now - std::min(std::exchange(paced_at_, now), now)), std::max(X("DEPTH", 5000), 1.5 * rate));
-  if (paced && asks.front()->radio_chance == 0) frame_price = std::max(frame_price, 2 * leg_bytes() / X("CH", 0.8));
-  const auto room_for = [&](double hunger) -> int64_t {
-    if (!paced) return hunger > 0 ? budget_.available_for_rescue(hunger, now) : available;
-    return std::max<int64_t>(available, std::min(budget_.spare(now) + hunger * budget_.failover_bytes() - (1 - hunger) * X("KEEP", 0), paced_ + hunger * X("DEBT", 2500)));
-  };
+  const double frame_price = price(frame, asks, now);
   Deal best;
   double gain_best = 0;
   Counter reason = Counter::kRefusedPrice;
@@ -78,8 +69,7 @@ Asks Buyer::choose(const SentFrame& frame, const Asks& asks, Instant now) {
     if (gain <= gain_best) continue;
     const double hunger = (*std::ranges::max_element(deal.asks, {}, &Ask::hunger))->hunger;
     const double ahead = (*std::ranges::min_element(deal.asks, {}, &Ask::packets_ahead))->packets_ahead;
-    const bool addon = paced && X("ADDON", 0) != 0 && frame.upload_count(deal.asks) == 0;
-    const int64_t room = addon ? budget_.spare(now) + int64_t(hunger * budget_.failover_bytes()) : room_for(hunger) -
+    const int64_t room = (hunger > 0 ? budget_.available_for_rescue(hunger, now) : available) -
                          std::llround(2 * ahead * leg_bytes());
     if (const std::optional<Counter> against = objection(frame, deal, room)) {
       reason = *against;
@@ -92,11 +82,7 @@ Asks Buyer::choose(const SentFrame& frame, const Asks& asks, Instant now) {
     if (std::ranges::count(best.asks, single.asks.front()) == 0)
       single.asks.front()->refuse(reason, context_.counters);
   }
-  if (X("BUY", 0) != 0)
-    for (Ask* a : asks)
-      fprintf(stderr, "BUY %u %.3f f%u/%zu car %u n%zu ch %.2f burst %.2f hung %.2f ahead %.1f price %.0f av %ld/%ld/%ld life %ld spent %ld earned %ld inc %.0f %s %d\n", raw(context_.id()), to_seconds(now.time_since_epoch()), frame.number, frame.packets.size(), raw(a->car), a->wanted.size(), a->chance, a->burst_loss, a->hunger, a->packets_ahead, frame_price, available, budget_.available_for_rescue(a->hunger, now), budget_.available(now), budget_.earned() - budget_.spent(), budget_.spent(), budget_.earned(), budget_.income_per_s(), std::ranges::count(best.asks, a) ? "GRANT" : "no", int(reason));
   waste_left_ -= best.waste();
-  if (paced) paced_ = std::max(paced_ - best.bytes, -X("DEBT", 2500) - X("ADDON", 0) * 2500);
   return best.asks;
 }
 

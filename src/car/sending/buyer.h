@@ -12,7 +12,6 @@
 #include "car/sending/market.h"
 #include "car/sending/sent_frame.h"
 
-#include "car/channel/study.h"
 namespace sidelink::car {
 
 class Buyer {
@@ -65,8 +64,6 @@ class Buyer {
   bool can_shrink_;
   Links links_;
   Market market_;
-  double paced_ = X("START", 2600);
-  Instant paced_at_ = kNever;
   double waste_left_ = 0;  // how many bytes may still be expected to come late
 };
 

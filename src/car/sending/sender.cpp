@@ -1,6 +1,5 @@
 #include "car/sending/sender.h"
 
-#include "car/channel/study.h"
 namespace sidelink::car {
 namespace {
 
@@ -183,7 +182,7 @@ void Sender::note_waiting_video(size_t bytes, Instant now) {
   update_path(now);
   answer_probes(now);
   for (Watcher* watcher : audience_.welcomed(now)) {
-    if (audience_.is_short_of_credit(*watcher, now)) WHY("notice aired\n"), notify(*watcher, now);
+    if (audience_.is_short_of_credit(*watcher, now)) notify(*watcher, now);
   }
 }
 
@@ -223,7 +222,7 @@ void Sender::finish_frame(size_t bytes, Instant now) {
   for (Watcher* watcher : in_turn) {
     if (audience_.is_short_of_credit(*watcher, now) || watcher->blind(now) || path_.misses(watcher->car) ||
         path_.summons(watcher->car, now))
-      { if (!watcher->notice_waits) WHY("notice credit%d blind%d miss%d\n", audience_.is_short_of_credit(*watcher, now), watcher->blind(now), path_.misses(watcher->car)); notify(*watcher, now); }
+      notify(*watcher, now);
   }
 }
 
@@ -336,7 +335,6 @@ void Sender::on_feedback(CarId car, ByteView sealed, bool direct, Instant arrive
       from_seconds(kVideoBytesPerMisled / std::max(budget_.stream_bytes_per_s(), kVideoBytesPerMisled));
   if (direct && (feedback->notice_wanted || (misled && misled_ration_.take(gap, kMisledSaved, now))))
     notify(*watcher, now);
-  if (direct && (feedback->notice_wanted || misled)) WHY("notice wanted%d misled%d\n", feedback->notice_wanted, misled);
   if (!direct && feedback->notice_wanted) watcher->wants_notice = true;
 }
 
@@ -417,7 +415,6 @@ void Sender::notify_ahead(Instant now) {
 }
 
 void Sender::send_notice(Watcher& watcher, const wire::Notice& notice, Instant now) {
-  WHY("notice SENT end%d\n", notice.ended);
   context_.output.direct.push_back(seal(watcher, notice, true, now));
 }
 
@@ -516,7 +513,7 @@ void Sender::tick(Instant now) {
   inquiry_.tick(now);
   if (!path_ticks) return;
   for (Watcher* watcher : audience_.welcomed(now)) {
-    if (path_.take_news(watcher->car)) WHY("notice news\n"), notify(*watcher, now);
+    if (path_.take_news(watcher->car)) notify(*watcher, now);
     if (const auto sounding = path_.sounding_owed(now); sounding && sounding->car == watcher->car)
       sound(*watcher, *sounding, now);
   }

@@ -53,7 +53,7 @@ void SizeChoice::narrow_to_share(ReferenceState& state, double fair_bytes_per_s,
   // little of the rest.
   const bool squeezed = fair_bytes_per_s < state.least_bytes_per_s;
   const auto fair_bytes = static_cast<size_t>(std::lround(fair_bytes_per_s * to_seconds(channel.period())));
-  channel.note_asked(begun && squeezed ? fair_bytes : state.bytes_wanted, begun);
+  if (begun) channel.note_asked(squeezed ? fair_bytes : state.bytes_wanted);
   if (squeezed) state.least_bytes_per_s = 0;
 }
 
