@@ -15,7 +15,7 @@ constexpr Duration kAsARule = 10s;
 // Readings err by a fifth, and come late. But a fall that is beyond their noise is followed at once.
 constexpr Duration kForeignMemory = 4s;
 constexpr double kForeignNoise = 0.05;
-constexpr Duration kForeignKnownAfter = 500ms;
+constexpr Duration kForeignKnownAfter = 100ms;
 
 // A radio senses nothing while cars wait for access, which is 30% of a full packet's time.
 constexpr double kSensedShare = 0.7;

@@ -19,17 +19,10 @@ constexpr double kPeriodMemory = 256;
 constexpr double kSizeMemory = 128;
 constexpr double kExpectedSizeWeight = 8;
 
-// A frame may be larger than was asked by this share, which says nothing of what it needs.
-constexpr double kExcessBorne = 0.1;
-constexpr double kTrueSizeMemory = 32;  // frames
-// A frame that was as small as was asked might have been smaller still, so it counts for this share.
-// A halved stream does not try that, because each change of rate upsets its neighbours' turns.
-constexpr double kHopefulShare = 0.9;
-
 // Fewer than 15 frames a second are never sent. Cameras' clocks differ a little.
 constexpr double kHalvedPeriodMaxS = 1.02 / 15;
-constexpr double kHalvedShareMax =
-    0.7;  // of its time on the air. A smaller saving is not worth half the frames
+// Of its time on the air. A smaller saving is not worth half the frames.
+constexpr double kHalvedShareMax = 0.8;
 
 bool is_video(const Bytes& datagram) { return wire::kind_of(datagram) == wire::Kind::kVideo; }
 
@@ -50,7 +43,12 @@ void OwnStream::expect_bytes_per_s(double rate) {
 void OwnStream::note_piece(const SourceFrame& piece) {
   frame_bytes_ += static_cast<double>(piece.bytes.size());
   if (piece.more) return;
-  if (asked_bytes_ > 0) learn_true_size(frame_bytes_);
+  if (asked_bytes_ > 0) {
+    true_size_.note(
+        {frame_bytes_, asked_bytes_, least_frame_bytes(), !piece.reference, begun_, halved_, keeps_true_});
+  } else {
+    true_size_.note_full_size();
+  }
   sizes_seen_ = std::min(sizes_seen_ + 1, kSizeMemory);
   usual_bytes_per_s_ += (std::exchange(frame_bytes_, 0) / period_s_ - usual_bytes_per_s_) / sizes_seen_;
 }
@@ -67,20 +65,9 @@ void OwnStream::note_capture(Instant capture) {
   if (!odd || periods_seen_ == 0) period_s_ += error_s / std::max(periods_seen_, 1.0);
 }
 
-void OwnStream::note_asked(size_t bytes) { asked_bytes_ = static_cast<double>(bytes); }
-
-void OwnStream::learn_true_size(double bytes) {
-  const bool over = bytes > (1 + kExcessBorne) * asked_bytes_;
-  oversized_ += ((over ? 1 : 0) - oversized_) / kTrueSizeMemory;
-  double seen = bytes;
-  if (!over && asked_bytes_ > least_frame_bytes())
-    seen = (halved_ ? 1 : kHopefulShare) * std::min(bytes, true_frame_bytes());
-  // Another encoder that mostly obeys would do so at any size, and its key frames would shrink with the rest.
-  if (!keeps_true_ && oversized_ < 0.5) seen = bytes * least_frame_bytes() / asked_bytes_;
-  true_bytes_ = std::lerp(true_frame_bytes(), seen, 1 / kTrueSizeMemory);
-  const Duration least = airtime_.of_frame(least_frame_bytes());
-  true_airtime_ = std::max(true_airtime_, least);
-  true_airtime_ += from_ms(to_ms(airtime_.of_frame(seen) - true_airtime_) / kTrueSizeMemory);
+void OwnStream::note_asked(size_t bytes, bool begun) {
+  asked_bytes_ = static_cast<double>(bytes);
+  begun_ = begun;
 }
 
 // In slots a lean frame has a reserved block, so a smaller one frees nothing, and an older reference pushes a
@@ -125,7 +112,7 @@ Duration OwnStream::limited(Duration each_picture) const {
 
 Duration OwnStream::smallest() const {
   return std::min(airtime_.of_frame(usual_frame_bytes()),
-                  std::max(true_airtime_, airtime_.of_frame(least_frame_bytes())));
+                  std::max(true_size_.airtime(), airtime_.of_frame(least_frame_bytes())));
 }
 
 bool OwnStream::is_over_limit() const { return limited(smallest()) < smallest(); }
@@ -136,10 +123,14 @@ wire::Need OwnStream::need() const {
   const double most = load_of(limited(airtime_.of_frame(usual_frame_bytes())));
   if (!narrows_) return {most, most, period()};
   const double small = std::min(load_of(smallest()), most - kLoadStep);
-  // Half as many frames must still make the least rate.
-  const Duration halved = std::max(smallest(), airtime_.of_frame(2 * least_frame_bytes())) / 2;
+  const Duration halved =
+      std::max(true_size_.halved_airtime(), airtime_.of_frame(2 * least_frame_bytes())) / 2;
   const bool halves = can_halve() && to_ms(halved) < kHalvedShareMax * to_ms(smallest());
-  return {halves ? std::min(load_of(halved), small - kLoadStep) : small, most, period(), small};
+  const double least = halves ? std::min(load_of(halved), small - kLoadStep) : small;
+  // A guess takes room, but is no reason to skip pictures.
+  const double guessed =
+      std::max(0.0, std::min(load_of(true_size_.guess()) - least, most - kLoadStep - small));
+  return {least + guessed, most, period(), small + guessed};
 }
 
 std::optional<double> OwnStream::frame_bytes_at(double load) const {

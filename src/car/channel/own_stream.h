@@ -2,8 +2,8 @@
 // newest has taken. The driver does not say when a datagram is on the air, so that is reckoned from its size.
 #pragma once
 
-#include "car/channel/airtime.h"
 #include "car/channel/neighbours.h"
+#include "car/channel/true_size.h"
 
 namespace sidelink::car {
 
@@ -22,7 +22,7 @@ class OwnStream {
   void note_capture(Instant capture);
   // The next frame is asked for so many bytes, or 0 if it has its full size. If frames come out larger than
   // they are asked to be, the stream claims what they really take.
-  void note_asked(size_t bytes);
+  void note_asked(size_t bytes, bool begun);
 
   // Its video may be on the air for that share of the time, so it needs no more.
   void set_limit(double share) { limit_ = share; }
@@ -44,7 +44,7 @@ class OwnStream {
   double lean_load() const { return load_of(airtime_.of_frame(lean_frame_bytes())); }
   double least_frame_bytes() const;  // and if it is
   double usual_frame_bytes() const { return bytes_per_s() * period_s_; }
-  double true_frame_bytes() const { return std::max(true_bytes_, least_frame_bytes()); }
+  double true_frame_bytes() const { return std::max(true_size_.bytes(), least_frame_bytes()); }
   bool can_halve() const;
   bool is_lean() const { return narrows_ && keeps_true_; }
   bool narrows() const { return narrows_; }
@@ -59,7 +59,6 @@ class OwnStream {
   const Turn& turn() const { return turn_; }
 
  private:
-  void learn_true_size(double bytes);
   bool can_squeeze() const;
   double upkeep_load() const;
   Duration limited(Duration each_picture) const;
@@ -86,9 +85,8 @@ class OwnStream {
   double sizes_seen_ = 0;
   Duration usual_length_{};
   double asked_bytes_ = 0;  // of the newest frame; 0 if it is not narrowed
-  double true_bytes_ = 0;   // what its smallest frames take, as far as that has shown
-  Duration true_airtime_{};
-  double oversized_ = 0;  // the share of recent frames that were larger than was asked
+  bool begun_ = false;
+  TrueSize true_size_{airtime_};
 };
 
 }  // namespace sidelink::car

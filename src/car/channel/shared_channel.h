@@ -70,8 +70,9 @@ class SharedChannel {
   // Once for each picture of a stream that has begun. On a full channel it may be every second one.
   bool skips(Instant capture);
   bool halved() const { return own_.halved(); }
-  void note_asked(size_t bytes) { own_.note_asked(bytes); }  // of the next frame; 0 for its full size
-  void note_damage(FrameNumber frame);                       // a receiver has asked for a part of it
+  // Of the next frame; 0 for its full size. Until its stream has `begun`, each is a key frame.
+  void note_asked(size_t bytes, bool begun = true) { own_.note_asked(bytes, begun); }
+  void note_damage(FrameNumber frame);  // a receiver has asked for a part of it
   // How much later a triggered camera should take its next picture, so that no frame waits. Negative: sooner.
   Duration capture_shift(Instant now) const;
   Duration period() const { return own_.period(); }

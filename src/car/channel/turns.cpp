@@ -18,7 +18,7 @@ constexpr Duration kSameStart = 500us;
 
 // After each turn there is room for its receivers' requests, and for what could not be foreseen.
 constexpr Duration kGuardMax = 1200us;
-constexpr double kGuardsShare = 0.25;  // of the channel's time
+constexpr double kGuardsShare = 0.6;  // of the channel's time
 
 constexpr Duration kShortDatagram = 300us;
 

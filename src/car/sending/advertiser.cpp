@@ -16,14 +16,17 @@ constexpr int kManyStreams = 7;
 // true.
 constexpr Duration kOfferGap = 480ms;
 constexpr Duration kLatencyNews = 500us;
-constexpr double kLoadNews = 0.1;  // of the stream's own
+constexpr double kLoadNews = 0.1;        // of the stream's own
+constexpr double kLoadUrgentNews = 1.3;  // times what was claimed for a place, which others are about to take
 constexpr double kForeignNews = 0.05;
 
 }  // namespace
 
 void Advertiser::advertise(Vacancy vacancy, Instant now) {
   const wire::Claim claim = context_.channel.claim(now);
-  const bool new_standing = claim.standing != offer_.claim.standing ||
+  const bool outgrown = claim.standing >= wire::Standing::kSending &&
+                        claim.need.load_least > kLoadUrgentNews * offer_.claim.need.load_least;
+  const bool new_standing = claim.standing != offer_.claim.standing || outgrown ||
                             (claim.standing == wire::Standing::kWaiting && claim.wish > offer_.claim.wish);
   // A car that is alone has nobody to tell that it has begun, and those who wanted it have joined.
   const bool in_company = context_.channel.hears_offers(now);

@@ -183,6 +183,15 @@ int64_t Budget::available_for_rescue(double hunger, Instant now) const {
   return static_cast<int64_t>(std::lerp(least, static_cast<double>(spare(now) + failover_bytes_), hunger));
 }
 
+int64_t Budget::available_at_pace(double hunger, Instant now) const {
+  return spare(now) + std::llround(hunger * static_cast<double>(failover_bytes_));
+}
+
+double Budget::lasting_bytes_per_s() const {
+  const auto each_window = static_cast<double>(lendable() - lent_ - failover_bytes_);
+  return std::max(0.0, each_window / to_seconds(kBudgetWindow) - upkeep_bytes_per_s_);
+}
+
 int64_t Budget::available_for_shrinking(Instant now) const {
   return room_in_windows(future_income(counted_) - rescue_income(counted_, kRescueShare), now) -
          failover_bytes_;

@@ -54,6 +54,9 @@ class Budget final : public Allowance {
   // For one frame's repair: none of the reserves at a `hunger` of 0. At 1 it is spare() and a failover's
   // bytes, since upkeep has those again every few seconds.
   int64_t available_for_rescue(double hunger, Instant now) const;
+  // For a repair that keeps a pace, and so needs no reserve for the next.
+  int64_t available_at_pace(double hunger, Instant now) const;
+  double lasting_bytes_per_s() const;  // that repairs could take for ever, at the rate that is counted on
 
   // As available_for_repairs(), but ignoring the cap over the stream's life. A small frame earns less than
   // the open windows counted on, so it uses up their room, but it takes nothing from what has been earned.

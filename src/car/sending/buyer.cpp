@@ -30,7 +30,10 @@ constexpr double kFadeChance = 0.1;
 // Resends leave most of the budget idle, which is no reason to pay more bytes than this for a frame.
 constexpr double kPriceBesideResends = 100'000;
 
+constexpr double kChanceAtPace = 0.8;
+
 bool in_burst(const Buyer::Link& link) { return link.burst_loss > 0; }
+bool expects_resend(const Ask* ask) { return ask->radio_chance > 0; }
 
 }  // namespace
 
@@ -50,8 +53,8 @@ Asks Buyer::choose(const SentFrame& frame, const Asks& asks, Instant now) {
   }
   if (singles.empty()) return {};
 
-  const int64_t available = budget_.available_for_rescue(0, now);
-  const double frame_price = price(frame, asks, now);
+  pace_.earn(budget_.lasting_bytes_per_s(), now);
+  const double frame_price = std::max(price(frame, asks, now), paced_price(asks, now));
   Deal best;
   double gain_best = 0;
   Counter reason = Counter::kRefusedPrice;
@@ -67,11 +70,7 @@ Asks Buyer::choose(const SentFrame& frame, const Asks& asks, Instant now) {
     const double profit = deal.value * frame_price - static_cast<double>(deal.bytes);
     const double gain = std::max(profit, std::ranges::all_of(deal.asks, &Ask::overdue) ? deal.value : 0);
     if (gain <= gain_best) continue;
-    const double hunger = (*std::ranges::max_element(deal.asks, {}, &Ask::hunger))->hunger;
-    const double ahead = (*std::ranges::min_element(deal.asks, {}, &Ask::packets_ahead))->packets_ahead;
-    const int64_t room = (hunger > 0 ? budget_.available_for_rescue(hunger, now) : available) -
-                         std::llround(2 * ahead * leg_bytes());
-    if (const std::optional<Counter> against = objection(frame, deal, room)) {
+    if (const std::optional<Counter> against = objection(frame, deal, room_for(frame, deal, now))) {
       reason = *against;
     } else {
       best = deal;
@@ -83,6 +82,7 @@ Asks Buyer::choose(const SentFrame& frame, const Asks& asks, Instant now) {
       single.asks.front()->refuse(reason, context_.counters);
   }
   waste_left_ -= best.waste();
+  if (is_paced(now)) pace_.spend(static_cast<double>(best.bytes));
   return best.asks;
 }
 
@@ -119,8 +119,7 @@ double Buyer::market_price(Instant now) {
 // The most to pay for each frame rescued.
 double Buyer::price(const SentFrame& frame, const Asks& asks, Instant now) {
   const double market = market_price(now);
-  if (std::ranges::any_of(asks, [](const Ask* ask) { return ask->radio_chance > 0; }))
-    return std::min(market, kPriceBesideResends);
+  if (std::ranges::any_of(asks, expects_resend)) return std::min(market, kPriceBesideResends);
   if (!std::ranges::all_of(asks, &Ask::in_burst)) return market;
   // The burst has more frames to come, and the smallest never costs more than this.
   if (can_shrink_) return std::min(market, 2 * kSmallestFramePackets * leg_bytes());
@@ -130,6 +129,23 @@ double Buyer::price(const SentFrame& frame, const Asks& asks, Instant now) {
   if (outage && static_cast<double>(budget_.available_within(kPlenty, now)) > income(kPlenty))
     return income(kOutagePriceMax);
   return std::min(market, income(kBurstPriceMax));
+}
+
+// What is not spent at its pace is lost, so one packet with a good chance is always worth buying.
+double Buyer::paced_price(const Asks& asks, Instant now) const {
+  return is_paced(now) && std::ranges::none_of(asks, expects_resend) ? 2 * leg_bytes() / kChanceAtPace : 0;
+}
+
+int64_t Buyer::room_for(const SentFrame& frame, const Deal& deal, Instant now) const {
+  const double hunger = (*std::ranges::max_element(deal.asks, {}, &Ask::hunger))->hunger;
+  const double ahead = (*std::ranges::min_element(deal.asks, {}, &Ask::packets_ahead))->packets_ahead;
+  const int64_t left_for_others = std::llround(2 * ahead * leg_bytes());
+  if (!is_paced(now)) return budget_.available_for_rescue(hunger, now) - left_for_others;
+  // A collision takes a packet from all receivers, and once it is uploaded, each further one is half price.
+  const int64_t room = budget_.available_at_pace(hunger, now);
+  if (frame.upload_count(deal.asks) == 0) return room;
+  const auto paced = std::min(room, static_cast<int64_t>(pace_.available(hunger)));
+  return std::max(paced, budget_.available_for_rescue(0, now)) - left_for_others;
 }
 
 std::optional<Counter> Buyer::objection(const SentFrame& frame, const Deal& deal, int64_t available) const {

@@ -10,6 +10,7 @@
 #include "car/path/sender_path.h"
 #include "car/sending/budget.h"
 #include "car/sending/market.h"
+#include "car/sending/repair_pace.h"
 #include "car/sending/sent_frame.h"
 
 namespace sidelink::car {
@@ -52,6 +53,9 @@ class Buyer {
 
   double market_price(Instant now);
   double price(const SentFrame& frame, const Asks& asks, Instant now);
+  bool is_paced(Instant now) const { return can_shrink_ && context_.channel.is_crowded(now); }
+  double paced_price(const Asks& asks, Instant now) const;
+  int64_t room_for(const SentFrame& frame, const Deal& deal, Instant now) const;
   std::optional<Counter> objection(const SentFrame& frame, const Deal& deal, int64_t available) const;
   double draw(const SentFrame& frame) const;
   double leg_bytes() const;  // what one leg of a full packet's repair is billed
@@ -64,6 +68,7 @@ class Buyer {
   bool can_shrink_;
   Links links_;
   Market market_;
+  RepairPace pace_;
   double waste_left_ = 0;  // how many bytes may still be expected to come late
 };
 

@@ -49,11 +49,10 @@ void SizeChoice::narrow_to_share(ReferenceState& state, double fair_bytes_per_s,
   SharedChannel& channel = context_.channel;
   const Narrowing cause = channel.halved() ? Narrowing::kHalfRate : Narrowing::kSharedChannel;
   if (!narrow(state, fair_bytes_per_s, cause, capture)) return;
-  // What the cap adds to a squeezed frame is load too. Frames before the first are all key frames, which say
-  // little of the rest.
+  // What the cap adds to a squeezed frame is load too.
   const bool squeezed = fair_bytes_per_s < state.least_bytes_per_s;
   const auto fair_bytes = static_cast<size_t>(std::lround(fair_bytes_per_s * to_seconds(channel.period())));
-  if (begun) channel.note_asked(squeezed ? fair_bytes : state.bytes_wanted);
+  channel.note_asked(begun && squeezed ? fair_bytes : state.bytes_wanted, begun);
   if (squeezed) state.least_bytes_per_s = 0;
 }
 

@@ -1,0 +1,65 @@
+#include "car/channel/true_size.h"
+
+namespace sidelink::car {
+namespace {
+
+// A frame may be larger than was asked by this share, which says nothing of what it needs.
+constexpr double kExcessBorne = 0.1;
+
+// In frames. A new stream may show another scene, so what was known before counts only as a few.
+constexpr int kMemory = 32;
+constexpr int kMemoryAtFirst = 4;
+
+// A frame that was as small as was asked might have been smaller still, so it counts for this share.
+constexpr double kHopefulShare = 0.9;
+
+// A reference that is two pictures old makes a frame this much larger.
+constexpr double kGrowthIfHalved = 1.4;
+
+// Of a key frame, what a halved stream's frames take while it begins and some of them are lost.
+constexpr double kKeyShare = 0.8;
+
+bool is_oversized(const TrueSize::Frame& frame) {
+  return frame.bytes > (1 + kExcessBorne) * frame.asked_bytes;
+}
+
+}  // namespace
+
+void TrueSize::note(const Frame& frame) {
+  if (!frame.begun) frames_ = 0;
+  // Another encoder's key frames say nothing of the rest.
+  if (frame.keeps_true && frame.key && frames_ == 0) {
+    guess_ = is_oversized(frame) ? airtime_.of_frame(kKeyShare * frame.bytes) / 2 : 0us;
+  } else if (frame.begun) {
+    guess_ -= guess_ / kMemory;
+    learn(frame);
+  }
+}
+
+// At the full frame rate.
+double TrueSize::least_shown_by(const Frame& frame) const {
+  // Another encoder that mostly obeys would do so at any size, and its key frames would shrink with the rest.
+  if (!frame.keeps_true && oversized_ < 0.5) return frame.bytes * frame.least_bytes / frame.asked_bytes;
+  if (is_oversized(frame)) return frame.bytes / (frame.halved ? kGrowthIfHalved : 1);
+  if (frame.halved) return frame.least_bytes;
+  if (frame.asked_bytes <= frame.least_bytes) return frame.bytes;
+  return kHopefulShare * std::min(frame.bytes, bytes_);
+}
+
+void TrueSize::learn(const Frame& frame) {
+  frames_ = std::min(frames_ + 1, kMemory - kMemoryAtFirst);
+  const double weight = 1.0 / (frame.keeps_true ? kMemoryAtFirst + frames_ : kMemory);
+  const auto follow = [&](Duration& mean, double bytes, double least_bytes) {
+    mean = std::max(mean, airtime_.of_frame(least_bytes));
+    mean += from_ms(weight * to_ms(airtime_.of_frame(bytes) - mean));
+  };
+  oversized_ = std::lerp(oversized_, is_oversized(frame) ? 1.0 : 0.0, 1.0 / kMemory);
+  bytes_ = std::max(bytes_, frame.least_bytes);
+  const double seen = least_shown_by(frame);
+  bytes_ = std::lerp(bytes_, seen, weight);
+  follow(each_, seen, frame.least_bytes);
+  // Half as many frames must still make the least rate.
+  follow(each_halved_, std::max(kGrowthIfHalved * seen, 2 * frame.least_bytes), 2 * frame.least_bytes);
+}
+
+}  // namespace sidelink::car
