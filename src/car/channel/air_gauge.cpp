@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "car/channel/study.h"
 namespace sidelink::car {
 namespace {
 
@@ -86,29 +87,31 @@ void AirGauge::note_datagram(size_t bytes, Instant now) {
 
 double AirGauge::busy_share() const { return load_ * kSensedShare; }
 
-double AirGauge::limit() const { return in_company_ ? std::max(share_, kLoadMaxInCompany) : share_; }
+double AirGauge::limit() const { return in_company() ? std::max(share_, kLoadMaxInCompany) : share_; }
 
 double AirGauge::room() const { return measured_for_ > 0us ? limit() - std::max(load_, usual_load_) : 0; }
+
+double AirGauge::ration_share() const { return kRationShare * room() * std::min(1.0, X("DIV", 2) / streams_); }
 
 bool AirGauge::is_busy(Instant now) const { return foreign_load(now) > kBusyForeignLoad; }
 
 bool AirGauge::has_room() const {
   // A count stands in only once a radio that reads the load would have done so.
-  if (read_at_ == kLongAgo && measured_for_ < 2 * kSlot && !in_company_) return false;
-  return room() > 0 && (in_company_ || std::min(load_, usual_load_) <= kNearlyFull * share_);
+  if (read_at_ == kLongAgo && measured_for_ < 2 * kSlot && !in_company()) return false;
+  return room() > 0 && (in_company() || std::min(load_, usual_load_) <= kNearlyFull * share_);
 }
 
 bool AirGauge::is_nearly_full() const { return usual_load_ > kNearlyFull * limit(); }
 
 double AirGauge::packets_per_s() const {
-  return kRationShare * room() / to_seconds(airtime_.of_datagram(wire::kDatagramBytesMax));
+  return ration_share() / to_seconds(airtime_.of_datagram(wire::kDatagramBytesMax));
 }
 
 bool AirGauge::take(Ration& ration, size_t datagrams, size_t bytes_each, double depth, Instant now) const {
   const double airtime_s = static_cast<double>(datagrams) * to_seconds(airtime_.of_datagram(bytes_each));
-  const double rate = kRationShare * room();
+  const double rate = ration_share();
   const Instant from = std::max(ration.paid_until, now);
-  if (rate <= 0 || to_seconds(from - now) + airtime_s / rate > depth * to_seconds(kSavedFor)) return false;
+  if (rate <= 0 || to_seconds(from - now) + airtime_s / rate > depth * to_seconds(kSavedFor) / (X("DIVS", 1) != 0 ? streams_ : 1)) return false;
   ration.paid_until = from + from_seconds(airtime_s / rate);
   return true;
 }

@@ -21,7 +21,7 @@ class AirGauge {
   void note_datagram(size_t bytes, Instant now);
   void note_video(size_t bytes) { decoded_ += airtime_.on_air(bytes); }  // those of them, but for resends
   // Streams that share the channel leave gaps between their frames, in which resends do little harm.
-  void set_company(bool any) { in_company_ = any; }
+  void set_streams(size_t count) { streams_ = static_cast<double>(std::max<size_t>(count, 1)); }
   void set_deaf(bool deaf) { deaf_ = deaf; }  // then our neighbours' video would pass for foreign load
   // Where datagrams do not contend for the air, requests are repeated closely, and wait for no access.
   void note_contention(bool contends) { waits_for_access_ = contends; }
@@ -43,13 +43,15 @@ class AirGauge {
   bool take(Ration& ration, size_t datagrams, size_t bytes_each, double depth, Instant now) const;
 
  private:
+  bool in_company() const { return streams_ > 1; }
+  double ration_share() const;  // of the channel's time
   double limit() const;
   double room() const;
 
   Airtime airtime_;
   bool slots_;
   double share_;
-  bool in_company_ = false;
+  double streams_ = 1;
   bool deaf_ = false;
   bool waits_for_access_ = true;
   double reading_ = 0;

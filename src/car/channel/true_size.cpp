@@ -9,6 +9,7 @@ constexpr double kExcessBorne = 0.1;
 // In frames. A new stream may show another scene, so what was known before counts only as a few.
 constexpr int kMemory = 32;
 constexpr int kMemoryAtFirst = 4;
+constexpr int kOpeningKeysMax = 6;  // more show that its receivers need them
 
 // A frame that was as small as was asked might have been smaller still, so it counts for this share.
 constexpr double kHopefulShare = 0.9;
@@ -16,7 +17,8 @@ constexpr double kHopefulShare = 0.9;
 // A reference that is two pictures old makes a frame this much larger.
 constexpr double kGrowthIfHalved = 1.4;
 
-// Of a key frame, what a halved stream's frames take while it begins and some of them are lost.
+// A halved stream's frames take this share of a key frame less one packet. That is more than on a clean link,
+// since large frames are often lost, and the next then has an older reference.
 constexpr double kKeyShare = 0.8;
 
 bool is_oversized(const TrueSize::Frame& frame) {
@@ -26,10 +28,11 @@ bool is_oversized(const TrueSize::Frame& frame) {
 }  // namespace
 
 void TrueSize::note(const Frame& frame) {
-  if (!frame.begun) frames_ = 0;
+  if (!frame.begun) frames_ = opening_keys_ = 0;
   // Another encoder's key frames say nothing of the rest.
-  if (frame.keeps_true && frame.key && frames_ == 0) {
-    guess_ = is_oversized(frame) ? airtime_.of_frame(kKeyShare * frame.bytes) / 2 : 0us;
+  if (frame.keeps_true && frame.key && frames_ == 0 && opening_keys_ < kOpeningKeysMax) {
+    ++opening_keys_;
+    guess_ = is_oversized(frame) ? airtime_.of_frame(kKeyShare * (frame.bytes - kPacketVideoBytes)) / 2 : 0us;
   } else if (frame.begun) {
     guess_ -= guess_ / kMemory;
     learn(frame);
