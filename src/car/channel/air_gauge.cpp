@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "car/channel/study.h"
 namespace sidelink::car {
 namespace {
 
@@ -28,7 +27,8 @@ constexpr double kLoadMaxInCompany = 0.95;
 constexpr double kBusyForeignLoad = 0.2;
 constexpr double kNearlyFull = 0.85;  // of the share
 
-// One ration is this much of the room, and can be saved up for a burst.
+// One ration is this much of the room, and can be saved up for a burst. Streams that hear each other split
+// both, because one burst strikes them all, and their resends would then swamp the channel.
 constexpr double kRationShare = 0.6;
 constexpr Duration kSavedFor = 15s;
 
@@ -91,7 +91,7 @@ double AirGauge::limit() const { return in_company() ? std::max(share_, kLoadMax
 
 double AirGauge::room() const { return measured_for_ > 0us ? limit() - std::max(load_, usual_load_) : 0; }
 
-double AirGauge::ration_share() const { return kRationShare * room() * std::min(1.0, X("DIV", 2) / streams_); }
+double AirGauge::ration_share() const { return kRationShare * room() / streams_; }
 
 bool AirGauge::is_busy(Instant now) const { return foreign_load(now) > kBusyForeignLoad; }
 
@@ -111,7 +111,7 @@ bool AirGauge::take(Ration& ration, size_t datagrams, size_t bytes_each, double 
   const double airtime_s = static_cast<double>(datagrams) * to_seconds(airtime_.of_datagram(bytes_each));
   const double rate = ration_share();
   const Instant from = std::max(ration.paid_until, now);
-  if (rate <= 0 || to_seconds(from - now) + airtime_s / rate > depth * to_seconds(kSavedFor) / (X("DIVS", 1) != 0 ? streams_ : 1)) return false;
+  if (rate <= 0 || to_seconds(from - now) + airtime_s / rate > depth * to_seconds(kSavedFor) / streams_) return false;
   ration.paid_until = from + from_seconds(airtime_s / rate);
   return true;
 }

@@ -4,7 +4,6 @@
 
 #include "wire/direct.h"
 
-#include "car/channel/study.h"
 namespace sidelink::car {
 namespace {
 
@@ -126,7 +125,7 @@ wire::Need OwnStream::need() const {
   const double small = std::min(load_of(smallest()), most - kLoadStep);
   const Duration halved =
       std::max(true_size_.halved_airtime(), airtime_.of_frame(2 * least_frame_bytes())) / 2;
-  const bool halves = can_halve() && to_ms(halved) < X("HALVE", 0.8) * to_ms(smallest());
+  const bool halves = can_halve() && to_ms(halved) < kHalvedShareMax * to_ms(smallest());
   const double least = halves ? std::min(load_of(halved), small - kLoadStep) : small;
   // A guess takes room, but is no reason to skip pictures.
   const double guessed =

@@ -18,6 +18,7 @@ class OwnStream {
   // Such a source is first taken to have this rate, and then the one that its frames show.
   void expect_bytes_per_s(double rate);
   void set_viewers(size_t count);  // 0 leaves the last count
+  size_t viewers() const { return viewers_; }
   void note_piece(const SourceFrame& piece);
   void note_capture(Instant capture);
   // The next frame is asked for so many bytes, or 0 if it has its full size. If frames come out larger than

@@ -1,6 +1,5 @@
 #include "car/receiving/receiver.h"
 
-#include "car/channel/study.h"
 namespace sidelink::car {
 namespace {
 
@@ -445,14 +444,13 @@ void Receiver::send_direct(wire::Feedback feedback, Instant now) {
     // Airtime is not free, so on a settled link only every second feedback asks for a notice.
     const Duration since_notice = now - last_direct_notice_;
     const bool crowded = context_.channel.is_crowded(now);
-    const Duration gap = crowded || context_.air.is_busy(now) ? from_ms(X("FB", 225)) : kFeedbackGap;
+    const Duration gap = crowded || context_.air.is_busy(now) ? kFeedbackGapCrowded : kFeedbackGap;
     const bool young = now - joined_at_ < kYouth;
-    feedback.notice_wanted = since_notice > from_ms(X("NW", 225)) || young || feedback.searching;
+    feedback.notice_wanted = since_notice > gap || young || feedback.searching;
     if (feedback.notice_wanted) feedback.clock_gain = clock_.gain(frame_clock_.newest_capture());
     const bool unanswered = since_notice > gap * 5 / 2;
     feedback_at_ = now + (young || unanswered ? gap / (young ? kYoungFeedbacks : 3) : gap);
   }
-  if (X("ANY", 0) != 0 && now - joined_at_ > kYouth) feedback_at_ = std::max(feedback_at_, std::min(now + from_ms(X("FB", 225)), last_direct_notice_ + from_ms(X("ANY", 0))));
   feedback.wish = wish_;
   complains_told_ = complains(now);
   complaint_owed_ = false;

@@ -4,7 +4,6 @@
 
 #include "base/frame.h"
 
-#include "car/channel/study.h"
 namespace sidelink::car {
 namespace {
 
@@ -185,7 +184,7 @@ int64_t Budget::available_for_rescue(double hunger, Instant now) const {
 }
 
 int64_t Budget::available_at_pace(double hunger, Instant now) const {
-  return spare(now) + std::llround(std::lerp(-X("KEEP", 0), 1.0, hunger) * static_cast<double>(failover_bytes_));
+  return spare(now) + std::llround(hunger * static_cast<double>(failover_bytes_));
 }
 
 double Budget::lasting_bytes_per_s() const {

@@ -1,6 +1,5 @@
 #include "car/sending/sender.h"
 
-#include "car/channel/study.h"
 namespace sidelink::car {
 namespace {
 
@@ -221,7 +220,7 @@ void Sender::finish_frame(size_t bytes, Instant now) {
   std::vector<Watcher*> in_turn = audience_.welcomed(now);
   if (!in_turn.empty()) std::swap(in_turn.front(), in_turn[mix(frame_count_) % in_turn.size()]);
   for (Watcher* watcher : in_turn) {
-    if (audience_.is_short_of_credit(*watcher, now) || now - watcher->last_direct > from_ms(X("BLIND", 250)) || path_.misses(watcher->car) ||
+    if (audience_.is_short_of_credit(*watcher, now) || watcher->blind(now) || path_.misses(watcher->car) ||
         path_.summons(watcher->car, now))
       notify(*watcher, now);
   }

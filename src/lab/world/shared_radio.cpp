@@ -1,6 +1,5 @@
 #include "lab/world/shared_radio.h"
 
-#include "car/channel/study.h"
 #include "lab/link/contention.h"
 #include "lab/link/nr_channel.h"
 #include "lab/scenario/keys.h"
@@ -159,12 +158,6 @@ void SharedRadio::advance(RunTime now) {
     } else if (const std::optional<Medium::Outcome> outcome = channel_->step()) {
       std::deque<Queued>& queue = queued_[outcome->from][outcome->category];
       const Queued& queued = queue.front();
-      if (X("AIRLOG", 0)) {
-        const auto kind = wire::kind_of(queued.datagram);
-        long frame = -1, count = 0;
-        if (kind == wire::Kind::kVideo) { auto h = wire::parse_packet(wire::parse_direct(queued.datagram)->body).value(); frame = h.frame; count = h.index; }
-        fprintf(stderr, "AIR %d %d %u %ld %ld %ld %zu %zu %ld %ld %d\n", kind ? int(*kind) : 0, int(outcome->category), outcome->from, long(queued.sent.count()), long(outcome->start.count()), long(outcome->end.count()), queued.datagram.size(), outcome->heard_by.size(), frame, count, int(std::ranges::count(outcome->heard_by, outcome->from + 1)));
-      }
       if (!outcome->dropped) census_.note_heard(outcome->from);
       for (const uint32_t car : outcome->heard_by) census_.note_heard(car);
       queued.datagram.empty() ? count_beacon(*outcome, queued.sent) : deliver(*outcome, queued);
