@@ -111,7 +111,8 @@ bool AirGauge::take(Ration& ration, size_t datagrams, size_t bytes_each, double 
   const double airtime_s = static_cast<double>(datagrams) * to_seconds(airtime_.of_datagram(bytes_each));
   const double rate = ration_share();
   const Instant from = std::max(ration.paid_until, now);
-  if (rate <= 0 || to_seconds(from - now) + airtime_s / rate > depth * to_seconds(kSavedFor) / streams_) return false;
+  if (rate <= 0 || to_seconds(from - now) + airtime_s / rate > depth * to_seconds(kSavedFor) / streams_)
+    return false;
   ration.paid_until = from + from_seconds(airtime_s / rate);
   return true;
 }

@@ -20,7 +20,8 @@ class AirGauge {
   // Each that the car sends or hears. They stand in for readings that do not come.
   void note_datagram(size_t bytes, Instant now);
   void note_video(size_t bytes) { decoded_ += airtime_.on_air(bytes); }  // those of them, but for resends
-  // On the air, ours included. Streams that share the channel leave gaps between their frames, in which resends do little harm.
+  // On the air, ours included. Streams that share the channel leave gaps between their frames, in which
+  // resends do little harm.
   void set_streams(size_t count) { streams_ = static_cast<double>(std::max<size_t>(count, 1)); }
   void set_deaf(bool deaf) { deaf_ = deaf; }  // then our neighbours' video would pass for foreign load
   // Where datagrams do not contend for the air, requests are repeated closely, and wait for no access.

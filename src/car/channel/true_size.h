@@ -42,7 +42,7 @@ class TrueSize {
   Duration guess_{};
   double oversized_ = 0;  // the share of recent frames that were larger than was asked
   int opening_keys_ = 0;
-  int frames_ = 0;        // since its stream's opening key frames, as far as they are remembered
+  int frames_ = 0;  // since its stream's opening key frames, as far as they are remembered
 };
 
 }  // namespace sidelink::car
