@@ -42,6 +42,8 @@ class Allowance {
 
   virtual int64_t available(Instant now) const = 0;
   virtual void spend(int64_t bytes) = 0;
+  // Keeps so much from all others until then, for a dear message that cheap ones would always get ahead of.
+  virtual void save_up(int64_t /*bytes*/, Instant /*until*/) {}
   virtual int64_t spare(Instant now) const { return available(now); }  // what later upkeep will not need
 
   // `caused_bytes` are those of the downlinks that the message calls for. The network may hold it for any

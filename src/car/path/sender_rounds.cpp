@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "car/path/sender_path.h"
+#include "car/path/upkeep.h"
 
 namespace sidelink::car {
 namespace {
@@ -62,7 +63,11 @@ bool SenderPath::call(SiteId site, Instant now) {
                                    seat.introduced ? std::nullopt : std::optional(peer.news.credential)});
   }
   is_due(now + kTryGap, now);
-  if (!link_.post({place(site), budget_}, message, now)) return false;
+  budget_.save_up(0, now);
+  if (!link_.post({place(site), budget_}, message, now)) {
+    budget_.save_up(failover_bytes(context_.prices(budget_), peers_.size()), now + 2 * kTryGap);
+    return false;
+  }
   for (const wire::Invitation& invitation : message.invitations) {
     Seat& seat = peers_.at(invitation.car).seats[site];
     seat.invited = std::min(seat.invited, now);

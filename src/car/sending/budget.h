@@ -41,6 +41,7 @@ class Budget final : public Allowance {
   // For upkeep: handshakes, heartbeats, notices and the credit that pays for those.
   int64_t available(Instant now) const override;
   void spend(int64_t bytes) override { spent_ += bytes; }
+  void save_up(int64_t bytes, Instant until) override { saving_ = {bytes, until}; }
 
   // What every window keeps for the path, for each second that it has left, and besides.
   void set_upkeep(double bytes_per_s, int64_t failover_bytes) {
@@ -121,6 +122,10 @@ class Budget final : public Allowance {
   int64_t spent_ = 0;
   int64_t lent_ = 0;
   int64_t frozen_ = 0;
+  struct {
+    int64_t bytes = 0;
+    Instant until = kLongAgo;
+  } saving_;
   double shortfall_ = 0;  // the most bytes by which the video since any recent capture is under its floor
   Instant short_by_choice_at_ = kLongAgo;  // the last frame that was made small, or not sent
   bool newest_is_small_ = false;
