@@ -11,7 +11,7 @@ These are the decisions that stand, at least in part. [Replaced decisions, revie
 - **Finding a loss:** [loss detection](loss-detection.md); [when to ask](when-to-ask.md); [one resend for each request](one-resend.md); [one scheduler for both paths](both-paths.md); [airtime](airtime.md).
 - **Buying a repair:** [which frames](pricing.md); [the price](market.md); [small frames](small-frames.md); [one price for both](one-price.md); [the price in a burst](freezes.md); [learning from repairs](journeys.md); [a least rate](simple-sender.md); [narrow streams](narrow-rescues.md); [smaller while it pays](smaller-while-it-pays.md).
 - **The path:** [two relays for each receiver](two-relays.md), in place of [one for each stream](repair-path.md); [rationed tries](rationed-tries.md); [failovers at the least rate](thin-failovers.md); [a state for each relay](relay-states.md); [no second modem](two-modems.md); [rounds](rounds.md); [a crowded cell](overload.md); [each cell apart](cells-apart.md); [modems that sleep](sleeping-modems.md).
-- **The channel:** [taking turns](taking-turns.md); [a busy street](busy-street.md); [a fair queue](fair-queue.md); [whole claims](queue-of-claims.md); [short streams](short-streams.md); [joining](joining-step-by-step.md); [measured rates](measured-rates.md); [a radio with slots](nr-v2x.md); [true frames](true-frames.md); [a full channel](full-channel.md); [complaints](complaints.md); [colliding reservations](colliding-reservations.md); [judging a full channel](judging-a-full-channel.md).
+- **The channel:** [taking turns](taking-turns.md); [a busy street](busy-street.md); [a fair queue](fair-queue.md); [whole claims](queue-of-claims.md); [short streams](short-streams.md); [joining](joining-step-by-step.md); [measured rates](measured-rates.md); [a radio with slots](nr-v2x.md); [true frames](true-frames.md); [a full channel](full-channel.md); [complaints](complaints.md); [colliding reservations](colliding-reservations.md); [judging a full channel](judging-a-full-channel.md); [admitting by true size](admitting-by-true-size.md); [paced repairs](paced-repairs.md).
 - **Clocks:** [a shared clock](shared-clock.md); [a clock that nothing adjusts](slewed-clocks.md).
 
 ## Ledger

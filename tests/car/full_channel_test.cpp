@@ -61,6 +61,57 @@ TEST_F(FullChannel, AnEasySceneTakesOnePacketAFrameOnlyOnAFullChannelAndSkipsNon
   EXPECT_FALSE(channel.halved());
 }
 
+TEST_F(FullChannel, AHalvedStreamTakesUpItsFullRateOnceItsSceneIsEasy) {
+  const auto full = [&] { hear(100, 14, Standing::kSending, Wish::kOrdinary); };
+  run(2s, full);
+  count_skipped(full);
+  ASSERT_TRUE(channel.halved());
+  run(6s, [&] {
+    full();
+    const size_t bytes = (channel.halved() ? 2 : 1) * kSqueezedFrameBytes;
+    channel.note_asked(bytes);
+    channel.note_piece({.reference = 0, .bytes = Bytes(bytes)});
+  });
+  EXPECT_FALSE(channel.halved());
+}
+
+TEST_F(FullChannel, AStreamThatHasNotBegunClaimsWhatItsKeyFramesForetell) {
+  const auto claim_after = [&](size_t bytes, bool begun, int frames) {
+    for (int frame = 0; frame < frames; ++frame) {
+      channel.note_asked(kSqueezedFrameBytes, begun);
+      channel.note_piece({.reference = begun ? std::optional(0U) : std::nullopt, .bytes = Bytes(bytes)});
+    }
+    return channel.claim(now).need.load_least;
+  };
+  const double plain = claim_after(3600, false, 1);
+  EXPECT_NEAR(plain, kLeanNeed.load_least, 0.002);
+  EXPECT_GT(claim_after(8000, false, 1), 1.8 * plain);
+  EXPECT_NEAR(claim_after(kSqueezedFrameBytes, true, 60), plain, 0.002);
+}
+
+TEST_F(FullChannel, ALoneStreamShrinksOnlyWhereOtherTrafficFillsTheChannelAndSoonKnowsThat) {
+  run(5s, [&] { channel.air().note_reading(0.4, now); });
+  EXPECT_EQ(fair_mbps(), 4);
+  now += 3s;
+  run(300ms, [&] { channel.air().note_reading(0.68, now); });
+  EXPECT_LT(fair_mbps(), 1);
+}
+
+TEST(AirGauge, ManyStreamsTogetherResendNoMoreThanOneWould) {
+  const auto burst_of = [](size_t streams) {
+    AirGauge gauge({});
+    gauge.set_streams(streams);
+    const Instant now{1h};
+    gauge.note_reading(0.45, now);
+    Ration ration;
+    size_t packets = 0;
+    while (gauge.take(ration, 1, 1200, 1, now)) ++packets;
+    return streams * packets;
+  };
+  EXPECT_GT(burst_of(20), 100);
+  EXPECT_LE(burst_of(20), burst_of(1));
+}
+
 TEST_F(FullChannel, NoMoreStreamsSkipThanMust) {
   const auto before_ours = [&] { hear(1, 14, Standing::kSending, Wish::kOrdinary); };
   run(2s, before_ours);

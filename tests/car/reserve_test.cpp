@@ -3,6 +3,7 @@
 
 #include "car/sending/budget.h"
 #include "car/sending/hunger.h"
+#include "car/sending/repair_pace.h"
 
 namespace sidelink::test {
 namespace {
@@ -28,6 +29,29 @@ TEST(Reserve, TheHungrierAReceiverIsTheMoreOfItItMayHave) {
     ASSERT_LT(budget.available_for_rescue(0.5, now), budget.available_for_rescue(0.9, now));
     ASSERT_EQ(budget.available_for_rescue(1, now), budget.spare(now) + 1700);
   }
+}
+
+TEST(Reserve, WhatIsSavedUpForACallIsKeptFromOtherUpkeepOnlyForAWhile) {
+  car::Budget budget(0.08, 56'000);
+  const Instant now{1h};
+  budget.on_frame(now, 10'000, now);
+  ASSERT_EQ(budget.available(now), 799);
+  budget.save_up(1000, now + 100ms);
+  EXPECT_FALSE(budget.try_spend(100, 0, now));
+  EXPECT_TRUE(budget.try_spend(100, 0, now + 100ms));
+}
+
+TEST(RepairPace, SpreadsALongRunOfOverdueRescuesEvenly) {
+  car::RepairPace pace;
+  std::vector<double> bought_at;
+  for (Duration at{}; at < 20s; at += 100ms) {
+    pace.earn(1250, Instant{1h} + at);
+    if (pace.available(1) < 2500) continue;
+    pace.spend(2500);
+    bought_at.push_back(to_seconds(at));
+  }
+  ASSERT_EQ(bought_at.size(), 11);
+  for (size_t i = 2; i < bought_at.size(); ++i) EXPECT_NEAR(bought_at[i] - bought_at[i - 1], 2, 0.11);
 }
 
 TEST(Hunger, AReceiverWhoseMissesAreAllDearWaitsNoLongerForARescue) {

@@ -41,6 +41,27 @@ TEST(FullChannel, AJamHasTwiceTheViewsAtHalfTheRateAndResendsGoOn) {
   EXPECT_LT(summary["channel"]["served_missed_share"].get<double>(), 0.15);
 }
 
+// Such frames are often lost, so the next are key frames, and a channel that is overfilled once stays so.
+TEST(FullChannel, AJamInADetailedSceneSparesTheBeacons) {
+  const auto summary = summary_of("detail = 2.6", "turns = true", kJam + "start_s = [0, 5]");
+  EXPECT_LT(summary["direct"]["beacon_loss"].get<double>(), 0.13);
+}
+
+TEST(FullChannel, ThinStreamsSpendWhatTheyEarnOnRepairs) {
+  const auto summary = summary_of("detail = 1", "turns = true", kJam + "start_s = [0, 2]");
+  EXPECT_GT(summary["cellular"]["repair_share"].get<double>(), 0.028);
+}
+
+// Each stream has three receivers that lose a quarter of the packets, and earns a repair every second or two.
+TEST(FullChannel, EveryReceiverIsRescuedWhereBeaconsAloneFillIt) {
+  expect_all_to_pass(scenario_from(R"(
+    duration_s = 12
+    video = {built_in = true, adaptive = true, capture_ms = 8, encode_ms = 6, decode_ms = 2.5}
+    direct.delay_ms = [0.3, 0.9]
+    convoys = [{count = 33, channel = 33, beacons = true, start_s = [0, 5], session_s = [6, 16]}])"),
+                     3);
+}
+
 TEST(FullChannel, AnUrgentViewDoesNotWaitInAJam) {
   const auto frames = summary_of(
       "detail = 1", "turns = true",

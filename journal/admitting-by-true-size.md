@@ -1,0 +1,59 @@
+# Admitting a stream by the size that it will have
+
+## The problem
+
+With a forest clip, `jam` missed 95% of frames and lost 32% of safety beacons. With the median clip it lost 13 to 15%, where the limit is 12.
+We logged every datagram on the air. A generated scene of 3.4 times the median's detail shows what happens:
+
+| second | streams | video packets | time on the air, overlaps counted twice |
+| --- | --- | --- | --- |
+| 0 | 7 | 740 | 54% |
+| 1 | 12 | 1,807 | 96% |
+| 2 | 13 | 2,840 | 123% |
+| 8 | 12 | 2,161 | 115% |
+| 11 | 10 | 847 | 58% |
+
+Each stream claimed one packet a picture, learnt better over 32 frames, and said so up to half a second later. By then too many had their places.
+Their frames were then lost, so each sent only key frames, at three times the size. No stream may go under 15 frames a second or yield in its first 30 s, so that lasted until views ended.
+Admission is the only cure.
+
+## The decision
+
+`TrueSize` has all that a stream knows of its size.
+
+- **A stream that has not begun sends only key frames, and those foretell the rest.** It claims 80% of a key frame less one packet for every two pictures, and that guess fades over 32 frames. The median scene's claim does not change.
+- **A new stream learns fast.** What the car knew before counts as four frames.
+- **A claim that has grown by 30% is offered at once.**
+- **Frames at half the rate are 1.4 times larger,** since their reference is older. The claim had taken them for the same size.
+- **All traffic may take 91% of the time,** where it was 93.
+
+## What each change gave
+
+Commits f8b6f3f6 and b82b389f have the switches. These are percent under `sim`, over 35 to 60 s of two or three seeds. A mean differs from the next by about half a point.
+
+| change | scenario | figure | without | with |
+| --- | --- | --- | --- | --- |
+| a guess of 60% of a key frame, and fast learning | `jam`, detail 2.6 | beacons; missed of those sent | 19.6; 45 | 16.2; 41 |
+| then the growth at half the rate | the same | | 16.2; 41 | 15.4; 36 |
+| then a guess of 80%, and prompt offers | the same | | 15.4; 36 | 10.8; 27 |
+| the growth at half the rate, with the guess | `jam` | all missed; blank | 52.7; 28 | 43.8; 31 |
+| guards of half the time in place of a quarter | `jam` | beacons; missed of those sent | 11.2; 14.6 | 10.7; 13.6 |
+| a total load of 90% | `jam` | the same; blank | 9.9; 12.4; 32.5 (one seed) | 9.4; 11.3; 34.5 |
+| a third as many notices for one receiver | `jam`, both paths | beacons; blank | 12.1; 39.2 | 10.7; 36.9 |
+| then the resends' ration split among the streams | the same | beacons; blank; packets lost | 10.7; 36.9; 15.8 | 10.5; 34.6; 12.9 |
+| other traffic known after 0.1 s, and a lone stream that shrinks for it | `jam-dense`, 14 s | beacons; runs that broke promise 5 | 30.1; 2 of 6 | 25.4; 0 of 6 |
+
+**Half of the jam's streams were stuck at half the rate.** A burst made a stream's frames large for a second, so it halved. It was then asked for two packets a frame, took that for its true size, and never went back.
+Halving saves a median scene only an eighth of its air. A halved stream whose frames are as small as was asked now tries the full rate again. Fewer drivers have a view at a time, and a fifth more frames are shown.
+
+**Resends had storms.** A burst on the street strikes every stream at once, and each had saved over two seconds of the channel's time. For a second or two there were 900 resends and 1,500 requests a second, and over half of the beacons were lost.
+The storm also passed for other traffic, and kept streams waiting for seconds afterwards.
+
+## What lost, and wrong guesses
+
+- **A guess of 80% of the whole key frame** claimed too much for the median scene, so that neighbours skipped pictures though the channel had room.
+- **A total load of 87%** breaks the checker's rule at once: over a hundred waits and skips with room in each run. So there is little more slack to give, and it was not the checker that we changed.
+- **Halving more readily does not buy back blank time.** At any saving, both paths went from 39 to 36% blank, and from 44 to 50% missed.
+- **Rarer feedback** (every 400 ms) gave 0.4 points of beacons once, and nothing the second time. It would slow a sender's notice of a blind receiver, so it was left out.
+- **Short messages that do not wait for gaps** among eight streams or more changed nothing. Nor did a guard before each turn as well.
+- We expected the short messages to be the main cause of collisions. Of the 7.7% of video packets that are hit, video hits 3.4, beacons 2.6, and all short messages about 2.

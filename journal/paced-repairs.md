@@ -1,0 +1,42 @@
+# Paced repairs for thin streams
+
+## The problem
+
+Every run of `jam-dense` broke promise 5 with `rescues_stopped`, and in `jam` a tenth of the frames that were sent were refused for their cost while little over half of the cap was spent.
+We printed each decision of the buyer. A stream of 0.4 Mbps with three receivers earns 3.9 kB a second, and its path takes half of that. A repair of one packet costs 2.5 kB.
+
+- **The market never buys.** Its price was 600 to 1,500 bytes a frame, and the reserves for overdue receivers left less than nothing for any other.
+- **Overdue receivers spent the whole window at once.** They may count on all that the open windows will earn. One stream bought 14.5 kB between seconds 2.2 and 4.5, and then could buy nothing until 10.5.
+- **The first half second was at the full rate,** since the stream was alone and did not yet know the channel's load. The checker saw that income as room, but the window that began after it could not use it.
+
+## The decision
+
+Among other streams, one that can shrink spends at a pace: what a window is sure to leave after upkeep, credit and a failover, spread over its 10 s. `RepairPace` saves up two repairs, and an overdue receiver may borrow one more.
+Within that pace, one packet with a chance of 80% is always bought, since what is not spent is lost.
+
+A collision takes the same packet from all three receivers. Once it is uploaded for one, it costs the others half as much, so those do not wait for the pace.
+
+## What each change gave
+
+Commit f8b6f3f6 has the switches. These are under `sim`.
+
+| change | scenario | figure | without | with |
+| --- | --- | --- | --- | --- |
+| the pace | `jam`, 2 x 50 s | frames rescued; missed of those sent; cellular share | 238; 15.2%; 4.3% | 516; 13.9%; 5.2% |
+| the pace | `jam-dense`, 20 s | runs that broke promise 5 | 5 of 5 | 2 of 5 |
+| then repairs at half price | `jam-dense`, 14 s | the same | | 2 of 6 |
+| then [a start that knows the load](admitting-by-true-size.md) | the same | | 2 of 6 | 0 of 6 |
+| a pace that is half as fast again | `jam` | missed of those sent | 13.9% | 14.2% |
+
+The half-price rule showed no gain by itself in so few runs. It stays because it buys the cheapest rescues that there are.
+Keeping two more failovers in reserve changed nothing in 50 seeds of a scenario whose relays all die.
+
+## A call that was never paid
+
+Seed 43 of the fault search then broke `no_repair_path`, and we blamed the pace. But that stream had bought no repair, and its scenario failed 14 of 50 seeds before the change too.
+Its relays had restarted, so the next call had to carry the receivers' credentials, and cost about four times a usual message. The budget was empty. Each frame's income went to ledger reports and the receivers' credit, which are cheaper, so the call waited 0.8 s.
+A call that cannot be paid now has the budget save up for it. That seed has its path after 1.2 s, and the scenario fails 10 of 50 seeds in place of 16.
+
+## `ledger.still_held` is no breach
+
+It is what promise 4 leaves aside. In `jam-dense`, a few receivers make one try of 72 bytes for a stream that ends at once. They have no other stream during the run, so nothing pays for their report, and they keep it.
