@@ -147,6 +147,7 @@ class SharedChannel {
 
   double foreign_load_ = 0;
   Instant room_reviewed_at_ = kLongAgo;
+  Instant pressed_since_ = kNever;  // by other traffic
   Instant halving_needed_at_ = kLongAgo;
   bool frame_over_limit_ = false;
   Duration video_paid_{};  // to the limit, and not yet sent

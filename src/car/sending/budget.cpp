@@ -150,7 +150,8 @@ int64_t Budget::lendable() const {
 int64_t Budget::available(Instant now) const {
   // A window keeps whatever the floor promised it if the source then falls short, unless we had a hand in
   // that. Only upkeep uses this, so that a dark camera keeps its repair path.
-  return std::min(room_in_life(), room_in_windows(share_ * counted_, now, below_floor())) - (now < saving_.until ? saving_.bytes : 0);
+  return std::min(room_in_life(), room_in_windows(share_ * counted_, now, below_floor())) -
+         (now < saving_.until ? saving_.bytes : 0);
 }
 
 // Video above the floor is not counted on, so half of what it earns is likely to pay for the upkeep of a
