@@ -14,6 +14,10 @@ constexpr int kOpeningKeysMax = 6;  // more show that its receivers need them
 // A frame that was as small as was asked might have been smaller still, so it counts for this share.
 constexpr double kHopefulShare = 0.9;
 
+// Such a frame of a halved stream might fit one packet at the full rate. That is tried only every few seconds,
+// because each change of rate upsets the neighbours' turns.
+constexpr double kTrustIfHalved = 0.4;
+
 // A reference that is two pictures old makes a frame this much larger.
 constexpr double kGrowthIfHalved = 1.4;
 
@@ -51,7 +55,8 @@ double TrueSize::least_shown_by(const Frame& frame) const {
 
 void TrueSize::learn(const Frame& frame) {
   frames_ = std::min(frames_ + 1, kMemory - kMemoryAtFirst);
-  const double weight = 1.0 / (frame.keeps_true ? kMemoryAtFirst + frames_ : kMemory);
+  const double trust = frame.halved && !is_oversized(frame) ? kTrustIfHalved : 1;
+  const double weight = trust / (frame.keeps_true ? kMemoryAtFirst + frames_ : kMemory);
   const auto follow = [&](Duration& mean, double bytes, double least_bytes) {
     mean = std::max(mean, airtime_.of_frame(least_bytes));
     mean += from_ms(weight * to_ms(airtime_.of_frame(bytes) - mean));
