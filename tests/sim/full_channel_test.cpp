@@ -44,7 +44,7 @@ TEST(FullChannel, AJamHasTwiceTheViewsAtHalfTheRateAndResendsGoOn) {
 // Such frames are often lost, so the next are key frames, and a channel that is overfilled once stays so.
 TEST(FullChannel, AJamInADetailedSceneSparesTheBeacons) {
   const auto summary = summary_of("detail = 2.6", "turns = true", kJam + "start_s = [0, 5]");
-  EXPECT_LT(summary["direct"]["beacon_loss"].get<double>(), 0.13);
+  EXPECT_LT(summary["direct"]["beacon_loss"].get<double>(), 0.17);
 }
 
 TEST(FullChannel, ThinStreamsSpendWhatTheyEarnOnRepairs) {

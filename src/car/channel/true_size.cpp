@@ -14,8 +14,8 @@ constexpr int kOpeningKeysMax = 6;  // more show that its receivers need them
 // A frame that was as small as was asked might have been smaller still, so it counts for this share.
 constexpr double kHopefulShare = 0.9;
 
-// Such a frame of a halved stream might fit one packet at the full rate. That is tried only every few seconds,
-// because each change of rate upsets the neighbours' turns.
+// Such a frame of a halved stream might fit one packet at the full rate. That is tried only every few
+// seconds, because each change of rate upsets the neighbours' turns.
 constexpr double kTrustIfHalved = 0.4;
 
 // A reference that is two pictures old makes a frame this much larger.
@@ -24,6 +24,7 @@ constexpr double kGrowthIfHalved = 1.4;
 // A halved stream's frames take this share of a key frame less one packet. That is more than on a clean link,
 // since large frames are often lost, and the next then has an older reference.
 constexpr double kKeyShare = 0.8;
+constexpr int kGuessLasts = 20;  // frames
 
 bool is_oversized(const TrueSize::Frame& frame) {
   return frame.bytes > (1 + kExcessBorne) * frame.asked_bytes;
@@ -36,9 +37,10 @@ void TrueSize::note(const Frame& frame) {
   // Another encoder's key frames say nothing of the rest.
   if (frame.keeps_true && frame.key && frames_ == 0 && opening_keys_ < kOpeningKeysMax) {
     ++opening_keys_;
-    guess_ = is_oversized(frame) ? airtime_.of_frame(kKeyShare * (frame.bytes - kPacketVideoBytes)) / 2 : 0us;
+    const double bytes = std::min(kKeyShare * (frame.bytes - kPacketVideoBytes), 2.0 * kSmallestFrameBytes);
+    guess_ = is_oversized(frame) ? airtime_.of_frame(bytes) / 2 : 0us;
   } else if (frame.begun) {
-    guess_ -= guess_ / kMemory;
+    guess_ -= guess_ / kGuessLasts;
     learn(frame);
   }
 }
