@@ -15,7 +15,8 @@ constexpr Duration kAsARule = 10s;
 // Readings err by a fifth, and come late. But a fall that is beyond their noise is followed at once.
 constexpr Duration kForeignMemory = 4s;
 constexpr double kForeignNoise = 0.05;
-constexpr Duration kForeignKnownAfter = 100ms;
+constexpr Duration kForeignKnownAfter = 500ms;
+constexpr double kForeignPlainAtOnce = 0.55;  // so busy a channel is full, whatever the error
 
 // A radio senses nothing while cars wait for access, which is 30% of a full packet's time.
 constexpr double kSensedShare = 0.7;
@@ -27,10 +28,11 @@ constexpr double kLoadMaxInCompany = 0.95;
 constexpr double kBusyForeignLoad = 0.2;
 constexpr double kNearlyFull = 0.85;  // of the share
 
-// One ration is this much of the room, and can be saved up for a burst. Streams that hear each other split
+// One ration is this much of the room, and can be saved up for a burst. Many streams in one range split
 // both, because one burst strikes them all, and their resends would then swamp the channel.
 constexpr double kRationShare = 0.6;
 constexpr Duration kSavedFor = 15s;
+constexpr double kStreamsUnsplit = 7;
 
 }  // namespace
 
@@ -63,7 +65,8 @@ void AirGauge::note_reading(double busy_share, Instant now) {
 bool AirGauge::has_readings(Instant now) const { return now - read_at_ < kReadingLasts; }
 
 std::optional<double> AirGauge::foreign_load(Instant now) const {
-  if (!has_readings(now) || read_for_ < kForeignKnownAfter) return {};
+  const Duration known_after = foreign_busy_ > kForeignPlainAtOnce ? kSlot : kForeignKnownAfter;
+  if (!has_readings(now) || read_for_ < known_after) return {};
   return std::max(foreign_busy_, 0.0) / (slots_ ? 1 : kSensedShare);
 }
 
@@ -91,7 +94,9 @@ double AirGauge::limit() const { return in_company() ? std::max(share_, kLoadMax
 
 double AirGauge::room() const { return measured_for_ > 0us ? limit() - std::max(load_, usual_load_) : 0; }
 
-double AirGauge::ration_share() const { return kRationShare * room() / streams_; }
+double AirGauge::ration_share() const { return kRationShare * room() / parts(); }
+
+double AirGauge::parts() const { return std::max(1.0, streams_ - kStreamsUnsplit + 1); }
 
 bool AirGauge::is_busy(Instant now) const { return foreign_load(now) > kBusyForeignLoad; }
 
@@ -111,7 +116,7 @@ bool AirGauge::take(Ration& ration, size_t datagrams, size_t bytes_each, double 
   const double airtime_s = static_cast<double>(datagrams) * to_seconds(airtime_.of_datagram(bytes_each));
   const double rate = ration_share();
   const Instant from = std::max(ration.paid_until, now);
-  if (rate <= 0 || to_seconds(from - now) + airtime_s / rate > depth * to_seconds(kSavedFor) / streams_)
+  if (rate <= 0 || to_seconds(from - now) + airtime_s / rate > depth * to_seconds(kSavedFor) / parts())
     return false;
   ration.paid_until = from + from_seconds(airtime_s / rate);
   return true;

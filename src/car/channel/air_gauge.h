@@ -46,6 +46,7 @@ class AirGauge {
  private:
   bool in_company() const { return streams_ > 1; }
   double ration_share() const;  // of the channel's time
+  double parts() const;         // into which a ration is split
   double limit() const;
   double room() const;
 
