@@ -2,7 +2,6 @@
 #include <ranges>
 
 #include "car/path/sender_path.h"
-#include "car/path/upkeep.h"
 
 namespace sidelink::car {
 namespace {
@@ -65,7 +64,12 @@ bool SenderPath::call(SiteId site, Instant now) {
   is_due(now + kTryGap, now);
   budget_.save_up(0, now);
   if (!link_.post({place(site), budget_}, message, now)) {
-    budget_.save_up(failover_bytes(context_.prices(budget_), peers_.size()), now + 2 * kTryGap);
+    // Credentials make it dear, and each frame's income would go to cheaper messages first. But a receiver
+    // that has never had a round needs its first credit more.
+    const auto dear = std::ranges::count_if(message.invitations, [&](const wire::Invitation& each) {
+      return each.credential && peers_.at(each.car).answered_until > 0;
+    });
+    budget_.save_up(dear * static_cast<int64_t>(wire::kCredentialBytes), now + 2 * kTryGap);
     return false;
   }
   for (const wire::Invitation& invitation : message.invitations) {
