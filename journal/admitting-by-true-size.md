@@ -21,7 +21,7 @@ Admission is the only cure.
 
 `TrueSize` has all that a stream knows of its size.
 
-- **A stream that has not begun sends only key frames, and those foretell the rest.** It claims 80% of a key frame less one packet for every two pictures, and that guess fades over 32 frames. The median scene's claim does not change.
+- **A stream that has not begun sends only key frames, and those foretell the rest.** It claims 80% of a key frame less one packet for every two pictures, up to four packets a picture, and that guess fades over 20 frames. The median scene's claim does not change.
 - **A new stream learns fast.** What the car knew before counts as four frames.
 - **A claim that has grown by 30% is offered at once.**
 - **Frames at half the rate are 1.4 times larger,** since their reference is older. The claim had taken them for the same size.
@@ -49,8 +49,32 @@ Halving saves a median scene only an eighth of its air. A halved stream whose fr
 **Resends had storms.** A burst on the street strikes every stream at once, and each had saved over two seconds of the channel's time. For a second or two there were 900 resends and 1,500 requests a second, and over half of the beacons were lost.
 The storm also passed for other traffic, and kept streams waiting for seconds afterwards.
 
+Only eight streams or more split that ration. Split among seven, it cost streams of fixed size a quarter of a point.
+
+**Pictures are skipped for other traffic only once the radio has read a real load for 0.7 s,** or at once if it is heavy. Claims and readings both run high while many streams begin, and a test of 33 that begin within 2 s then broke `skipped_though_channel_had_room`.
+Always waiting let a detailed jam lose 14.5% of beacons in its first 14 s, and halving at once on a heavy load gives 12.8 (33.6 before all this). So a start still overshoots.
+The city's 792 such skips came from stalled cars, and we did not repeat those.
+
+## Why streams of fixed size still wait on a road that has room
+
+In 60 s of `passing` at a fixed size, each of three seeds broke `waited_though_channel_had_room` once or twice. We printed three of those cars' queues.
+
+- Each time the car had room, and deferred to an older waiting stream at the edge of its range, which did not begin. Streams or traffic that only the older one hears probably held it up.
+  The car's patience with it is a second or more, and once that stream is overdue it has no end.
+- Twice it also counted a far stream of which it had decoded a packet in the last half second, after the checker had stopped counting that one.
+
+So the rule that nobody starves and the rule that nobody waits beside room conflict where cars hear different streams. Judging an elder by the foreign load in its own offer would mend a part. It is not built.
+One of those runs also broke `started_on_full_channel`, and one `stream_did_not_start`.
+
+## Colliding key frames
+
+Two key frames of 44 packets need 60 ms of air, and have 50. Whatever the order, one is late, and promise 2 then forbids its repair.
+[Taking turns](complaints.md#what-lost) gave 81% missed in place of 93, where one such stream alone misses 38. A cure must move one encoder's key frames, or resend a late reference on the radio. We tried neither.
+
 ## What lost, and wrong guesses
 
+- **An unbounded guess that faded over 32 frames** made streams wait though the checker saw room, in one or two of six detailed jams.
+- **Other traffic known after 0.1 s** kept a seventh stream waiting for the others' first key frames. Now only a plainly full channel is believed so soon.
 - **A guess of 80% of the whole key frame** claimed too much for the median scene, so that neighbours skipped pictures though the channel had room.
 - **A total load of 87%** breaks the checker's rule at once: over a hundred waits and skips with room in each run. So there is little more slack to give, and it was not the checker that we changed.
 - **Halving more readily does not buy back blank time.** At any saving, both paths went from 39 to 36% blank, and from 44 to 50% missed.

@@ -35,7 +35,13 @@ Keeping two more failovers in reserve changed nothing in 50 seeds of a scenario 
 
 Seed 43 of the fault search then broke `no_repair_path`, and we blamed the pace. But that stream had bought no repair, and its scenario failed 14 of 50 seeds before the change too.
 Its relays had restarted, so the next call had to carry the receivers' credentials, and cost about four times a usual message. The budget was empty. Each frame's income went to ledger reports and the receivers' credit, which are cheaper, so the call waited 0.8 s.
-A call that cannot be paid now has the budget save up for it. That seed has its path after 1.2 s, and the scenario fails 10 of 50 seeds in place of 16.
+A call that cannot be paid now has the budget save up for its credentials. The scenario fails 11 of 50 seeds in place of 16, which is a small gain.
+Saving up a whole failover gave 10, but starved a new stream's receivers of their first credit, and three tests failed. So nothing is saved for a receiver that has had no round yet. That last limit was not measured on the 50 seeds.
+
+## What is left
+
+On one build, seed 42 of the search with limits broke `rescues_stopped`. A stream of 3.5 s with three receivers earned 19 kB, its path took 12, and their credit held 4.5. The pace was full throughout.
+That is the known issue of brief streams that end before they have earned a rescue, and nothing here mends it.
 
 ## `ledger.still_held` is no breach
 

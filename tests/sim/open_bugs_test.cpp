@@ -307,6 +307,23 @@ TEST(KnownBug, MostSeedsOfThatRoadHaveViewingsWithoutAFrame) {
   known_bug([&] { EXPECT_EQ(without, 0); });
 }
 
+TEST(KnownBugOfRoads, AStreamWaitsBesideRoomForAnElderThatCannotBegin) {
+  expect_known_breach(R"(
+    duration_s = 25
+    direct.delay_ms = [0.3, 0.9]
+    [[convoys]]
+    count = 16
+    receivers = 1
+    channel = 16
+    road_spacing_m = 150
+    road_speed_kmh = [60, 100]
+    beacons = true
+    start_s = [0, 3]
+    session_s = [4, 10]
+    idle_s = [1, 4])",
+                      "failover.waited_though_channel_had_room", 20);
+}
+
 // Three streams fill the channel as the radio goes out, and their viewers then leave.
 TEST(KnownBugOfBlackouts, ACarThatHearsNothingWaitsForStreamsThatHaveEnded) {
   expect_known_breach(R"(
