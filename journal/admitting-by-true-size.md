@@ -22,7 +22,7 @@ Admission is the only cure.
 `TrueSize` has all that a stream knows of its size.
 
 - **A stream that has not begun sends only key frames, and those foretell the rest.** It claims 80% of a key frame less one packet for every two pictures, up to four packets a picture, and that guess fades over 20 frames. The median scene's claim does not change.
-- **A new stream learns fast.** What the car knew before counts as four frames.
+- **A new stream learns fast.** What the car knew before counts as four frames, and so do any that obeyed a generous request. That last rule took the worst of six detailed jams from 17.7% of beacons to 16.0.
 - **A claim that has grown by 30% is offered at once.**
 - **Frames at half the rate are 1.4 times larger,** since their reference is older. The claim had taken them for the same size.
 - **All traffic may take 91% of the time,** where it was 93.

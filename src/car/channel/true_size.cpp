@@ -56,7 +56,9 @@ double TrueSize::least_shown_by(const Frame& frame) const {
 }
 
 void TrueSize::learn(const Frame& frame) {
-  frames_ = std::min(frames_ + 1, kMemory - kMemoryAtFirst);
+  // One that obeys a generous request has shown nothing, and the first that do not must count the more.
+  const bool telling = is_oversized(frame) || frame.asked_bytes <= kSmallestFrameBytes;
+  frames_ = telling ? std::min(frames_ + 1, kMemory - kMemoryAtFirst) : 1;
   const double trust = frame.halved && !is_oversized(frame) ? kTrustIfHalved : 1;
   const double weight = trust / (frame.keeps_true ? kMemoryAtFirst + frames_ : kMemory);
   const auto follow = [&](Duration& mean, double bytes, double least_bytes) {
