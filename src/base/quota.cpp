@@ -1,7 +1,6 @@
 #include "base/quota.h"
 
 #include <algorithm>
-#include <atomic>
 #include <ctime>
 #include <mutex>
 #include <optional>
@@ -14,7 +13,6 @@ namespace {
 constexpr Duration kLookGap = 500us;
 constexpr Duration kPauseMax = 20ms;
 
-std::atomic<bool> has_quota = false;
 std::mutex pace_mutex;
 std::optional<QuotaPace> pace;
 thread_local bool may_wait = false;
@@ -23,6 +21,11 @@ Duration read(clockid_t clock) {
   timespec time{};
   clock_gettime(clock, &time);
   return std::chrono::floor<Duration>(time.tv_sec * 1s + time.tv_nsec * 1ns);
+}
+
+Duration pause_for_quota() {
+  const std::scoped_lock lock(pace_mutex);
+  return pace ? pace->pause(read(CLOCK_PROCESS_CPUTIME_ID), Instant{read(CLOCK_MONOTONIC)}) : 0us;
 }
 
 }  // namespace
@@ -34,21 +37,17 @@ Duration QuotaPace::pause(Duration used_by_process, Instant now) {
   return std::min(from_seconds(to_seconds(debt_) / allowed_), kPauseMax);
 }
 
-void set_cpu_quota(double cores) {
+void set_cpu_quota(std::optional<double> cores) {
   const std::scoped_lock lock(pace_mutex);
-  pace.emplace(cores);
-  has_quota = true;
+  pace = cores ? std::optional(QuotaPace(*cores)) : std::nullopt;
 }
 
 void let_this_thread_wait_for_quota() { may_wait = true; }
 
-void give_way_under_quota() {
+void give_way() {
   thread_local Duration looked_at{};
-  if (!may_wait || !has_quota || read(CLOCK_MONOTONIC) - looked_at < kLookGap) return;
-  std::unique_lock lock(pace_mutex);
-  const Duration pause = pace.value().pause(read(CLOCK_PROCESS_CPUTIME_ID), Instant{read(CLOCK_MONOTONIC)});
-  lock.unlock();
-  std::this_thread::sleep_for(pause);
+  if (!may_wait || read(CLOCK_MONOTONIC) - looked_at < kLookGap) return;
+  std::this_thread::sleep_for(std::max(pause_for_quota(), 1us));
   looked_at = read(CLOCK_MONOTONIC);
 }
 

@@ -2,6 +2,8 @@
 // work can wait spend only what the others leave of it.
 #pragma once
 
+#include <optional>
+
 #include "base/time.h"
 
 namespace sidelink {
@@ -23,9 +25,16 @@ class QuotaPace {
   Duration debt_{};
 };
 
-void set_cpu_quota(double cores);  // of this process
+void set_cpu_quota(std::optional<double> cores);  // of this process
 void let_this_thread_wait_for_quota();
-// Sleeps for as long as is due, on such a thread. It is cheap, and wants to be called every millisecond.
-void give_way_under_quota();
+// On such a thread, sleeps for as long as is due. With no quota that is a moment, since a repair that just
+// fails to preempt the thread would wait for the scheduler's next tick. It wants to be called every
+// millisecond.
+void give_way();
+// The same, for a loop whose steps take about a microsecond.
+inline void give_way_now_and_then() {
+  thread_local uint8_t steps = 0;
+  if (++steps == 0) give_way();
+}
 
 }  // namespace sidelink

@@ -1,4 +1,5 @@
 // One home's side of a query.
+#include "base/quota.h"
 #include "ledger/query/bill.h"
 #include "ledger/query/live_legs.h"
 
@@ -93,6 +94,7 @@ Result<Answer> answer_from(const RowSource& store, const Question& question) {
     return next_changing != changing.end() && of_one_leg(next_changing->key, key);
   };
   const RowVisitor visit = [&](const Row& row) {
+    give_way_now_and_then();
     if (!passes(question.filter, row)) return;
     if (question.want == Question::Want::kRows) {
       // Rows are large, so it pays to move them less often than the vector would.

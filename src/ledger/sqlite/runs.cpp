@@ -1,5 +1,6 @@
 #include "ledger/sqlite/runs.h"
 
+#include "base/quota.h"
 #include "ledger/sqlite/schema.h"
 
 namespace sidelink::ledger {
@@ -308,6 +309,7 @@ bool Runs::Reader::step(Cursor& cursor) {
     cursor = {*next};
   }
   if (cursor.offset == 0) {
+    give_way();
     cursor.bytes = runs_.bytes_of(cursor.head);
     cursor.row.key = cursor.head.first;
   }

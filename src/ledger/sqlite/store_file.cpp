@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <thread>
 
 #include "base/quota.h"
 
@@ -230,10 +229,8 @@ std::unique_ptr<LedgerFile> StoreFile::take_reader() {
     return file;
   }
   auto file = std::make_unique<LedgerFile>(file_, Database::Access::kReadAlone, vfs_, fleet_);
-  // A repair that just fails to preempt a scan would otherwise wait for the scheduler's next tick.
   const auto pause = [](void*) {
-    std::this_thread::sleep_for(1us);
-    give_way_under_quota();
+    give_way();
     return 0;
   };
   sqlite3_progress_handler(file->database().handle(), kScanStepsBetweenPauses, pause, nullptr);

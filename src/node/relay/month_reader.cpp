@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/background.h"
+#include "base/quota.h"
 #include "ledger/service/query_client.h"
 #include "node/io/clock.h"
 
@@ -75,6 +76,7 @@ Result<std::string> MonthReader::answer(std::string_view request) {
 
 void MonthReader::sum(const std::stop_token& stop) {
   run_in_background("month-sums", kNiceness);
+  let_this_thread_wait_for_quota();
   while (const auto job = desk_.await_job(stop)) {
     const Instant began = system_now();
     const Duration worked = thread_time();
@@ -101,6 +103,7 @@ Result<relay::CarTotals> MonthReader::gather(const View& view, Instant since, co
 
 void MonthReader::read(const std::stop_token& stop) {
   run_in_background("month-reader", kNiceness);
+  let_this_thread_wait_for_quota();
   relay::Readings readings;
   Instant since = system_now();  // the last reading ended
   Instant due = kLongAgo;

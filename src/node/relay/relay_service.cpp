@@ -85,7 +85,7 @@ RelayService::~RelayService() = default;
 
 Result<std::unique_ptr<RelayService>> RelayService::open(EventLoop& loop, RelayConfig config,
                                                          RelayMachine machine) {
-  if (const std::optional<double> cores = cpu_quota()) set_cpu_quota(*cores);
+  set_cpu_quota(cpu_quota());
   fleet::Editions stored = load_editions(config.member.data);
   Delivered delivered;
   for (auto& edition : stored) {

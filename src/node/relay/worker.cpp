@@ -184,7 +184,7 @@ void Worker::follow_up() {
   checker_.loop().post([checks = std::exchange(relay_.output().key_checks, {})] {
     for (const auto& check : checks) {
       check();
-      give_way_under_quota();
+      give_way();
     }
   });
 }
