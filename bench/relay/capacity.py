@@ -8,7 +8,8 @@
   failover  another relay is killed, and its streams come within 0.8 s while this one serves its own cars.
             They have sessions here already (warm), are only in credentials.csv (listed), or are strangers
   restart   the relay was killed, and its cars all come back within 0.8 s of its next start
-  compare   repairs alone, through sidelink, coturn and a bare forwarder on as many cores
+  compare   repairs alone, through sidelink, coturn and a bare forwarder with as many cores and threads.
+            The rates rise for each until it is full, and its peak is the last at which it delivered 99%
 
 The cars reach the relay over a veth pair with a queue, which needs root, and its softirq counts as the
 relay's time. A stream is served well if it gets 90% of its repairs within 20 ms.
@@ -20,8 +21,10 @@ The exit code is 1 if any was wrong. The load and the other sites want twice the
 import argparse
 import os
 import random
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import replace
+from itertools import product
 from pathlib import Path
 from typing import Any
 
@@ -36,6 +39,7 @@ CARS_PER_STREAM = 4
 CONNECTING_PER_CORE = 2_500  # cars a second
 NEWCOMERS = ["warm", "listed", "strangers"]
 COMPARED_STREAMS = 500
+FULL_RUNS_MAX = 2  # in a row, since one may be a stall
 # Nearly all repairs still take each stream's other relay.
 RETURNING = ROUNDS | {"repairs-per-s": 0.2, "streams": 0}
 HOG = 15_000  # it has the repairs of so many streams
@@ -162,24 +166,38 @@ class Bench:
                           f"{share(theirs['repairs']):.2%}", busiest(outcome), round(outcome.memory_mb),
                           *checks(outcome))
 
+    def forward(self, relay: Relay, shape: str, rate: int) -> tuple[int, int] | None:
+        """The packets that it delivered for each second and for each CPU-second, unless it was full."""
+        packets, offload = SHAPES[shape]
+        seconds = self.options.seconds
+        outcome = self.run(relay, ROUNDS | {
+            "streams": COMPARED_STREAMS, "even": 1, "offload": int(offload), "repair-packets": packets,
+            "repairs-per-s": rate * relay.threads / packets / COMPARED_STREAMS})
+        repairs = outcome.groups[0]["repairs"]
+        delivered = repairs["arrived"] / seconds
+        print_row(shape, relay.name, round(repairs["sent"] / seconds), f"{share(repairs):.2%}",
+                  repairs["p99_ms"], f"{outcome.cores:.2f}", busiest(outcome),
+                  round(delivered / outcome.cores), *checks(outcome))
+        return (round(delivered), round(delivered / outcome.cores)) if share(repairs) >= 0.99 else None
+
     def compare(self) -> None:
         print_heading("repairs", "relay", "offered a second", "delivered", "hold p99, ms", "cores",
                       "busiest threads", "a CPU-second", *CHECKS)
-        cores, seconds = self.options.cores, self.options.seconds
         relays = self.relays + [replace(self.relays[0], name=kind, kind=kind, xdp=False)
                                 for kind in self.options.peers]
-        for shape in self.options.shapes:
-            packets, offload = SHAPES[shape]
-            for rate in self.options.rates:
-                load = ROUNDS | {"streams": COMPARED_STREAMS, "even": 1, "offload": int(offload),
-                                 "repair-packets": packets,
-                                 "repairs-per-s": rate * cores / packets / COMPARED_STREAMS}
-                for relay in relays * self.options.repeats:
-                    outcome = self.run(relay, load)
-                    repairs = outcome.groups[0]["repairs"]
-                    print_row(shape, relay.name, round(repairs["sent"] / seconds), f"{share(repairs):.2%}",
-                              repairs["p99_ms"], f"{outcome.cores:.2f}", busiest(outcome),
-                              round(repairs["arrived"] / seconds / outcome.cores), *checks(outcome))
+        peaks: dict[tuple[str, str, int], tuple[int, int]] = {}
+        for shape, repeat in product(self.options.shapes, range(self.options.repeats)):
+            full: Counter[str] = Counter()
+            for rate, relay in product(sorted(self.options.rates), relays):
+                if full[relay.name] == FULL_RUNS_MAX:
+                    continue
+                carried = self.forward(relay, shape, rate)
+                full[relay.name] = 0 if carried else full[relay.name] + 1
+                if carried:
+                    peaks[shape, relay.name, repeat] = carried
+        print_heading("peak of", "relay", "a second", "a CPU-second")
+        for (shape, name, _), carried in sorted(peaks.items()):
+            print_row(shape, name, *carried)
 
 
 PARTS: dict[str, Callable[[Bench], None]] = {
@@ -204,8 +222,9 @@ def main() -> None:
                         help="a second, for each stream after a restart (default: every other one)")
     parser.add_argument("--peers", nargs="*", choices=["coturn", "bare"], default=["coturn", "bare"])
     parser.add_argument("--shapes", nargs="+", choices=SHAPES, default=list(SHAPES))
-    parser.add_argument("--rates", nargs="+", type=int, default=[50_000, 100_000],
-                        help="compared packets a second, for each core")
+    parser.add_argument("--rates", nargs="+", type=int,
+                        default=[round(50_000 * 1.2**step) for step in range(10)],
+                        help="compared packets a second, for each thread that serves cars")
     parser.add_argument("--cars-per-s", type=int, help="how fast cars connect before a run")
     parser.add_argument("--seconds", type=float, default=5, help="measured in each run")
     parser.add_argument("--repeats", type=int, default=3)

@@ -51,6 +51,11 @@ class Relay:
     crowded: bool = False  # the load and the other sites run on its cores
 
     @property
+    def threads(self) -> int:
+        """That serve cars: as many as sidelink has by default."""
+        return max(1, min(self.cores - (self.cores + 7) // 8, 16))
+
+    @property
     def load(self) -> Path:
         """Its own build's, which speaks its version of the wire."""
         return self.program.with_name(LOAD.name)
@@ -139,7 +144,7 @@ def commands_for(relay: Relay, folder: Path, ip: str, ports: list[int],
         return [[*generator, "--forward"]]
     return [[str(BUILD / "tools/coturn/usr/bin/turnserver"), f"--listening-port={ports[0]}",
              f"--listening-ip={ip}", f"--relay-ip={ip}",
-             f"--relay-threads={relay.cores if relay.cores > 1 else 0}", *COTURN_OPTIONS]]
+             f"--relay-threads={relay.threads if relay.threads > 1 else 0}", *COTURN_OPTIONS]]
 
 
 def cpu_nanoseconds(pid: int, link: Link) -> Counter[tuple[str, str]]:
@@ -244,7 +249,7 @@ def run(relay: Relay, load: dict[str, float], crash: str = "") -> Outcome:
         ports = free_ports(2 * SITES)
         options: dict[str, Any] = {"relay": relay.kind, "fleet": folder, "cars-at": link.cars_at,
                                    "address": f"{link.relay_ip}:{ports[0]}", **load}
-        helper = load_command(options | {"threads": relay.cores}, relay.load)
+        helper = load_command(options | {"threads": relay.threads}, relay.load)
         commands = commands_for(relay, folder, link.relay_ip, ports, helper)
         pid, *homes = (stack.enter_context(process(each, folder, for_homes if site else own))
                        for site, each in enumerate(commands))
@@ -264,7 +269,7 @@ def run(relay: Relay, load: dict[str, float], crash: str = "") -> Outcome:
             pid = stack.enter_context(process(commands[0], folder, own))
         before = cpu_nanoseconds(pid, link)
         if relay.profile:
-            record = ["perf", "record", "-qF997", "-o", str(relay.profile), "-C", ",".join(map(str, own))]
+            record = ["perf", "record", "-qgF997", "-o", str(relay.profile), "-C", ",".join(map(str, own))]
             stack.enter_context(subprocess.Popen(pinned([*record, "sleep", str(load["seconds"])], for_homes)))
         generator.stdout.readline()
         spent = cpu_nanoseconds(pid, link) - before

@@ -54,7 +54,9 @@ bool is_destination(const Address& address) {
 }
 
 bool is_loopback(const Address& address) {
-  return is_ipv4(address) ? address.ip[12] == 127 : ip_to_string(address) == "::1";
+  return is_ipv4(address)
+             ? address.ip[12] == 127
+             : address.ip == decltype(address.ip){0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
 }
 
 Address loopback_address(uint16_t port) {

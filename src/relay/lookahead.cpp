@@ -3,6 +3,13 @@
 #include "base/prefetch.h"
 
 namespace sidelink::relay {
+namespace {
+
+void prefetch_until(const Session* session, const void* part) {
+  prefetch(session, static_cast<const char*>(part) - reinterpret_cast<const char*>(session));
+}
+
+}  // namespace
 
 void Lookahead::add(const wire::CellularDatagram& datagram) {
   // The packets of one frame all need the same.
@@ -13,7 +20,9 @@ void Lookahead::add(const wire::CellularDatagram& datagram) {
   if (datagram.kind == wire::Kind::kProbeUp) {
     way.receivers = {datagram.car};
   } else if (datagram.kind == wire::Kind::kUpload) {
-    if (const auto upload = wire::parse_upload(datagram.body)) way.receivers = upload->grant.receivers;
+    ByteReader in(datagram.body);
+    in.get_bytes(2 * sizeof(wire::Stamp));
+    way.receivers = wire::get_receivers(in);
   } else if (datagram.kind == wire::Kind::kAnswerUp) {
     if (const auto message = wire::parse_up_message(datagram))
       for (const wire::Answer& answer : message->answers) way.receivers.push_back(answer.car);
@@ -27,18 +36,17 @@ void Lookahead::fetch() {
     for (const Sessions::Member& member : sessions_.members(way.stream)) {
       const bool is_seat = member.car != member.sender;
       if (is_seat && std::ranges::count(way.receivers, member.car) == 0) continue;
-      prefetch(member.session, sizeof(Session));
-      ends_.push_back(
-          {member.session, is_seat == probe, is_seat || replied_to, replied_to && is_seat == probe});
+      const Session* session = member.session;
+      wire::is_grant(way.kind) ? prefetch_until(session, &session->echo)
+                               : prefetch_until(session, &session->credential);
+      ends_.push_back({session, replied_to && is_seat == probe});
     }
   }
-  for (const auto& [session, opens, seals, reports] : ends_) {
+  for (const auto& [session, reports] : ends_) {
     if (!session->channel) continue;
     const StreamId stream = on_day(session->stream, session->day);
     accounts_.prefetch(session->payer(), stream);
     if (reports) accounts_.prefetch_reported(session->car, stream);
-    if (opens) session->channel->prefetch_to_open();
-    if (seals) session->channel->prefetch_to_seal();
   }
   ways_.clear();
   ends_.clear();

@@ -1,6 +1,6 @@
 // Draws what a batch of datagrams will need into the processor's cache. It changes nothing.
 //
-// With thousands of cars, each datagram meets a chain of cold tables, sessions and keys, and would wait for
+// With thousands of cars, each datagram meets a chain of cold tables and sessions, and would wait for
 // main memory at each link. Taking the whole batch one link at a time lets those waits overlap.
 #pragma once
 
@@ -28,8 +28,6 @@ class Lookahead {
   // A session, and what is likely to be done with it.
   struct End {
     const Session* session = nullptr;
-    bool opens = false;
-    bool seals = false;
     bool reports = false;
   };
 

@@ -41,6 +41,7 @@ struct HeldProbe {
 // Puts a sender's calls in the order in which it made them: its attach's number, and then the counter.
 using CallOrder = std::pair<uint32_t, uint32_t>;
 
+// Its parts are in the order of how often they are used, so that a look-ahead can fetch just the first.
 struct Session {
   uint32_t id = 0;
   CarId car{};
@@ -55,10 +56,15 @@ struct Session {
   Day day{};                     // which its downlinks name
   bool routed = false;           // it is proved, and has neither been closed nor given way to a newer session
   bool awaits_greeting = false;  // a seat's car can neither open nor count anything before that
-  uint64_t name = 0;             // of its accounts: the name of a sender's attach, or a seat's salt
+  bool proved = false;
+  bool served = false;       // it counts toward `cars_max`: it has neither been closed nor fallen silent
+  bool turned_away = false;  // it came back from a silence to a full relay
+  uint64_t name = 0;         // of its accounts: the name of a sender's attach, or a seat's salt
+  WriterId writer{};
+  uint32_t counter_min = 0;  // a seat's older probes are replays
 
-  std::shared_ptr<SharedGauge> cell;  // of a sender
   uint32_t cell_counter = 0;          // of the message that named it
+  std::shared_ptr<SharedGauge> cell;  // of a sender
 
   // For the next reply.
   uint16_t echo = 0;
@@ -74,22 +80,17 @@ struct Session {
 
   // Of a seat.
   CallOrder invited_by;           // the newest call that named this run
-  uint32_t counter_min = 0;       // older probes are replays
   std::optional<HeldProbe> held;  // the newest that wants an answer, until it has one
   SiteId home = kNoSite;          // as its last try said
   Instant introduced_at = kLongAgo;
 
-  bool proved = false;
   bool closed = false;
   bool has_viewers = false;  // a sender's, once one has taken its seat
-  bool served = false;       // it counts toward `cars_max`: it has neither been closed nor fallen silent
-  bool turned_away = false;  // it came back from a silence to a full relay
-  WriterId writer{};
   uint32_t attach_number = 0;
-  wire::Credential credential;
-  wire::PublicKey relay_key{};             // from which its channel's keys came
-  std::optional<wire::Concerns> concerns;  // a car of 0.5.0 tells none, and wants every record
   uint32_t concerns_counter = 0;
+  std::optional<wire::Concerns> concerns;  // a car of 0.5.0 tells none, and wants every record
+  wire::Credential credential;
+  wire::PublicKey relay_key{};  // from which its channel's keys came
 
   bool is_seat() const { return car != sender; }
   Payer payer() const { return {car, id, name, writer}; }

@@ -8,3 +8,6 @@ if(SIDELINK_IPSEC_MB)
   target_link_libraries(sidelink_wire PRIVATE ${SIDELINK_IPSEC_MB})
   set_source_files_properties(gcm_vector.cpp PROPERTIES COMPILE_DEFINITIONS SIDELINK_IPSEC_MB)
 endif()
+
+# A relay reads and writes these for every packet, and only -O3 unrolls the loops over a number's bytes.
+set_source_files_properties(cellular.cpp packet.cpp PROPERTIES COMPILE_OPTIONS $<$<CONFIG:Release>:-O3>)

@@ -35,9 +35,6 @@ class Channel {
   // The highest number opened so far. A message below it was overtaken, and its news may be out of date.
   uint32_t newest() const { return newest_; }
 
-  void prefetch_to_seal() const { send_.prefetch(); }
-  void prefetch_to_open() const { receive_.prefetch(); }
-
  private:
   Sealer send_;
   Sealer receive_;

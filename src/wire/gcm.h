@@ -17,9 +17,9 @@ class Gcm {
  public:
   using Iv = std::array<uint8_t, 12>;
 
-  static constexpr size_t kStateBytes = 1088;  // of the faster kind, whose tables are all in the object
-
   virtual ~Gcm() = default;
+
+  virtual void set_key(const Key& key) = 0;
 
   // Encrypts `secret` in place. The tag covers `clear` too.
   virtual void encrypt(const Iv& iv, ByteView clear, std::span<uint8_t> secret, uint8_t* tag_out) = 0;

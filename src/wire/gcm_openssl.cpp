@@ -15,6 +15,10 @@ class OpenSslGcm final : public Gcm {
                     EVP_EncryptInit_ex2(cipher_.get(), kCipher, key.data(), nullptr, nullptr) == 1);
   }
 
+  void set_key(const Key& key) override {
+    SIDELINK_ASSERT(EVP_EncryptInit_ex2(cipher_.get(), nullptr, key.data(), nullptr, nullptr) == 1);
+  }
+
   void encrypt(const Iv& iv, ByteView clear, std::span<uint8_t> secret, uint8_t* tag_out) override {
     SIDELINK_ASSERT(EVP_EncryptInit_ex2(cipher_.get(), nullptr, nullptr, iv.data(), nullptr) == 1);
     feed(clear, secret, secret.data());

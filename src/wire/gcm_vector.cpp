@@ -26,10 +26,10 @@ const IMB_MGR* find_functions() {
 
 class VectorGcm final : public Gcm {
  public:
-  VectorGcm(const IMB_MGR* functions, const Key& key) : functions_(functions) {
-    IMB_AES128_GCM_PRE(functions_, key.data(), &keys_);
-  }
+  VectorGcm(const IMB_MGR* functions, const Key& key) : functions_(functions) { set_key(key); }
   ~VectorGcm() override { OPENSSL_cleanse(&keys_, sizeof keys_); }
+
+  void set_key(const Key& key) override { IMB_AES128_GCM_PRE(functions_, key.data(), &keys_); }
 
   void encrypt(const Iv& iv, ByteView clear, std::span<uint8_t> secret, uint8_t* tag_out) override {
     gcm_context_data scratch;

@@ -3,18 +3,22 @@
 
 #include <array>
 #include <cstdint>
-#include <memory>
 
 #include "base/bytes.h"
-#include "base/prefetch.h"
 #include "wire/gcm.h"
 
 namespace sidelink::wire {
 
-// One key, ready for use. The caller must never seal twice with one key and nonce. Not thread-safe.
+// One key. The caller must never seal twice with one key and nonce.
+//
+// A key's tables take a kilobyte, and are made sooner than they are fetched from main memory. So each thread
+// keeps only those of the few keys that it has used last.
 class Sealer {
  public:
-  explicit Sealer(const Key& key, MakeGcm make_gcm = make_fastest_gcm) : gcm_(make_gcm(key)) {}
+  explicit Sealer(const Key& key, MakeGcm make_gcm = make_fastest_gcm) : key_(key), make_gcm_(make_gcm) {}
+  Sealer(Sealer&&) = default;
+  Sealer& operator=(Sealer&&) = default;
+  ~Sealer();
 
   // Of out[start..], the first clear_bytes stay readable and the rest is encrypted in place. The tag, which
   // covers both, is appended.
@@ -24,10 +28,11 @@ class Sealer {
   // `sealed` is too short or not genuine; plain_out then holds nothing of use.
   [[nodiscard]] bool open(ByteView sealed, size_t clear_bytes, uint64_t nonce, uint8_t* plain_out);
 
-  void prefetch() const { sidelink::prefetch(gcm_.get(), Gcm::kStateBytes); }
-
  private:
-  std::unique_ptr<Gcm> gcm_;
+  Gcm& gcm() const;  // until this thread's next call
+
+  Key key_;
+  MakeGcm make_gcm_;
 };
 
 // Which of a sender's counters have been seen. One that is too old to tell counts as seen. Counters do not

@@ -58,6 +58,26 @@ TEST_P(EachGcm, MatchesOpenSslsOwnGcmAtEveryLength) {
   }
 }
 
+// They differ in one byte, and are more than a thread keeps ready.
+TEST_P(EachGcm, KeepsManyKeysApartInAnyOrder) {
+  SeededEntropy random(2);
+  std::vector<Key> keys(3 * sizeof(Key));
+  for (size_t i = 0; i < keys.size(); ++i) keys[i][i % sizeof(Key)] = static_cast<uint8_t>(i);
+  for (uint64_t nonce = 0; nonce < 2000; ++nonce) {
+    const Key& key = keys[random.next() % (1 + nonce % keys.size())];
+    Sealer sealer(key, nonce % 7 == 0 ? make_openssl_gcm : GetParam());
+    Bytes plain(100), opened(60);
+    random.fill(plain);
+    const Bytes expected = sealed_by_evp(key, plain, 40, nonce);
+    if (nonce % 2 == 0) {
+      ASSERT_TRUE(sealer.open(expected, 40, nonce, opened.data())) << nonce;
+    } else {
+      sealer.seal(plain, 0, 40, nonce);
+      ASSERT_EQ(plain, expected) << nonce;
+    }
+  }
+}
+
 TEST_P(EachGcm, RefusesEveryFlippedBitAndEveryCut) {
   Sealer sealer(Key{1}, GetParam());
   Bytes sealed(60, 5);

@@ -115,11 +115,11 @@ void Outflow::end_wait(const Hop& hop, bool dropped) {
   }
 }
 
-QueueShare& Outflow::link(const Hop& hop) {
+QueueShare& Outflow::find_link(const Hop& hop) {
   const auto known = links_.find(hop.interface);
-  return (known != links_.end() ? known
-                                : links_.try_emplace(hop.interface, egress_->link(hop.interface)).first)
-      ->second;
+  link_last_ = &*(
+      known != links_.end() ? known : links_.try_emplace(hop.interface, egress_->link(hop.interface)).first);
+  return link_last_->second;
 }
 
 void Outflow::dequeue(const Datagram& datagram, bool left) {
@@ -153,12 +153,12 @@ Exit Outflow::exit_to(const Address& to, const Address& from, unsigned interface
 }
 
 bool Outflow::wants_stamp(const Hop& hop) {
-  return link(hop).exists() || (hop.interface > kLoopback && !clear_.contains(hop));
+  return link(hop).exists() || (hop.interface > kLoopback && !is_clear(hop));
 }
 
 // The sockets whose datagrams wait may not have heard yet that the neighbour has answered.
 bool Outflow::would_drop(const Hop& hop) {
-  if (clear_.contains(hop) || egress_->waiting_for(hop) < kWaitingMax) return false;
+  if (is_clear(hop) || egress_->waiting_for(hop) < kWaitingMax) return false;
   if (!waiting_.contains(hop)) {
     clear_.insert(hop);
     ask_about_neighbours(system_now());
@@ -174,10 +174,11 @@ std::unique_lock<std::mutex> Outflow::take_turn(const Hop& hop, Instant now) {
 }
 
 size_t Outflow::room(const Hop& hop, Instant now) {
-  return std::min(link(hop).room(now), clear_.contains(hop) ? SIZE_MAX : 1);
+  return std::min(link(hop).room(now), is_clear(hop) ? SIZE_MAX : 1);
 }
 
 bool Outflow::waits_for(const Hop& hop, Instant now) {
+  if (waiting_.empty() && is_clear(hop)) return false;
   if (clear_.size() >= kExitsMax) clear_.clear();  // with no gateway, each car is a hop
   if (!waiting_.contains(hop) && clear_.insert(hop).second) ask_about_neighbours(now);
   return waiting_.contains(hop);
@@ -295,11 +296,16 @@ bool Outflow::reaches(const Hop& hop) {
 // None waits for an older one's fate, since the carrier might go meanwhile.
 void Outflow::settle_stamped(Instant now) {
   const auto end = std::find_if(queue_.rbegin(), queue_.rend(), std::mem_fn(&Datagram::stamped)).base();
+  std::optional<Hop> hop;
+  bool reached = false;
   for (Datagram& each : std::ranges::subrange(queue_.begin(), end)) {
     each.overtaken = true;
     if (!each.stamped) continue;
-    if (!carriers_.contains(each.hop.interface)) link(each.hop).queue().note_stamp(now);
-    dequeue(each, reaches(each.hop));
+    if (std::exchange(hop, each.hop) != each.hop) {
+      link(each.hop).queue().note_stamp(now);
+      reached = reaches(each.hop);
+    }
+    dequeue(each, reached);
   }
   queue_.erase(std::remove_if(queue_.begin(), end, std::mem_fn(&Datagram::stamped)), end);
 }

@@ -10,7 +10,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
-#include <deque>
+#include <boost/container/deque.hpp>
 
 #include "base/prefetch_map.h"
 #include "node/io/bridges.h"
@@ -53,7 +53,7 @@ class Outflow {
   void expect(const Address& to) const { exits_.prefetch_entry(words_of(to.ip)); }
   Exit exit_to(const Address& to, const Address& from, unsigned interface, Instant now);
   bool wants_stamp(const Hop& hop);
-  bool takes_runs(const Hop& hop) { return clear_.contains(hop) && link(hop).keeps_runs_whole(); }
+  bool takes_runs(const Hop& hop) { return is_clear(hop) && link(hop).keeps_runs_whole(); }
   bool would_drop(const Hop& hop);  // because so much waits for its address
   std::unique_lock<std::mutex> take_turn(const Hop& hop, Instant now);  // from room() to note_taken()
   size_t room(const Hop& hop, Instant now);  // in its link's queue, for one system call
@@ -75,7 +75,14 @@ class Outflow {
     bridges_.read(routes_.socket());
   }
 
-  QueueShare& link(const Hop& hop);
+  QueueShare& link(const Hop& hop) {
+    return link_last_ != nullptr && link_last_->first == hop.interface ? link_last_->second : find_link(hop);
+  }
+  QueueShare& find_link(const Hop& hop);
+  // Most have only their gateway, which then needs no hash.
+  bool is_clear(const Hop& hop) const {
+    return clear_.size() == 1 ? *clear_.begin() == hop : clear_.contains(hop);
+  }
   bool waits_for(const Hop& hop, Instant now);
   void enqueue(const Datagram& datagram, Instant now);
   void dequeue(const Datagram& datagram, bool left);
@@ -106,13 +113,16 @@ class Outflow {
   size_t stamps_unread_ = 0;
   std::shared_ptr<Egress> egress_ = Egress::of_this_thread();
   std::map<unsigned, QueueShare> links_;
+  std::pair<const unsigned, QueueShare>* link_last_ = nullptr;
   absl::flat_hash_map<unsigned, bool> carriers_;  // as of this review
   PrefetchMap<IpWords, Exit> exits_;              // by destination
   Instant exits_since_ = kLongAgo;
   absl::flat_hash_map<unsigned, size_t> mtus_;
   absl::flat_hash_set<Hop> clear_;  // the kernel makes nothing wait for these
   absl::flat_hash_map<Hop, std::vector<Datagram>> waiting_;
-  std::deque<Datagram> queue_;  // those that a link's queue may still hold, oldest first
+  // Those that a link's queue may still hold, oldest first. The standard one would allocate for every other.
+  boost::container::deque<Datagram, void, boost::container::deque_options_t<boost::container::block_size<64>>>
+      queue_;
   size_t queue_bytes_ = 0;
   std::vector<Bytes> stamp_copies_;
   std::vector<uint32_t> stamp_numbers_;

@@ -31,7 +31,9 @@ struct Hop {
   std::array<uint8_t, 16> ip{};  // as in an Address
 
   static Hop of(unsigned interface, ByteView ip);  // of 4 or 16 bytes
-  friend bool operator==(const Hop&, const Hop&) = default;
+  friend bool operator==(const Hop& a, const Hop& b) {
+    return a.interface == b.interface && words_of(a.ip) == words_of(b.ip);
+  }
   template <typename Hash>
   friend Hash AbslHashValue(Hash hash, const Hop& hop) {
     return Hash::combine(std::move(hash), hop.interface, words_of(hop.ip));

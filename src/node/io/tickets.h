@@ -1,10 +1,9 @@
 // Sends billed datagrams through a port, and tells of each, once, whether it left the machine.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "node/io/port.h"
@@ -35,7 +34,7 @@ class Tickets {
       auto& [charge, told_later] = queued_[place];
       const bool sent = !std::ranges::binary_search(unsent, place);
       if (charge && sent && told_later)
-        open_.emplace(ticket_next_ + place, std::move(*charge));
+        open_.emplace_back(ticket_next_ + place, std::move(*charge));
       else if (charge)
         settle(*charge, sent);
     }
@@ -44,21 +43,28 @@ class Tickets {
   }
   void follow(const auto& settle) {
     port_.take_fates(fates_);
+    if (fates_.empty()) return;
+    auto open = open_.begin();
     for (const Fate& fate : fates_) {
-      const auto ticket = open_.extract(fate.ticket);
-      if (!ticket) continue;
-      if (fate.part) ticket.mapped().bytes = fate.part->share_of(ticket.mapped().bytes);
-      settle(ticket.mapped(), fate.left);
+      if (open == open_.end() || open->first != fate.ticket)  // they mostly come in order
+        open = std::ranges::lower_bound(open_, fate.ticket, {}, &Open::first);
+      if (open == open_.end() || open->first != fate.ticket || !open->second) continue;
+      Charge charge = *std::exchange(open++->second, std::nullopt);
+      if (fate.part) charge.bytes = fate.part->share_of(charge.bytes);
+      settle(charge, fate.left);
     }
+    std::erase_if(open_, [](const Open& each) { return !each.second; });
     fates_.clear();
   }
 
   bool any_open() const { return !open_.empty(); }
 
  private:
+  using Open = std::pair<uint64_t, std::optional<Charge>>;
+
   Port& port_;
   std::vector<std::pair<std::optional<Charge>, bool>> queued_;  // since the last flush
-  absl::flat_hash_map<uint64_t, Charge> open_;
+  std::vector<Open> open_;                                      // by ticket
   std::vector<Fate> fates_;
   uint64_t ticket_next_ = 1;
 };
