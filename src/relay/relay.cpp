@@ -4,6 +4,7 @@
 
 #include "relay/admission.h"
 #include "relay/introductions.h"
+#include "relay/lobby.h"
 #include "relay/lookahead.h"
 #include "relay/renewals.h"
 
@@ -46,6 +47,7 @@ struct Relay::Parts {
   Forwarder forwarder{context, sessions};
   Admission admission{context, accounts, strays, sessions, forwarder};
   Lookahead lookahead{sessions, accounts};
+  Lobby lobby{context.counters};
   std::vector<Address> old_version_senders;
   bool serves_cars = true;
 
@@ -75,7 +77,7 @@ bool Relay::Parts::on_uplink(const Address& from, ByteView datagram, Moment mome
   if (!parsed || !wire::is_uplink(parsed->kind)) return false;
   const Uplink uplink{from, datagram, *parsed, moment};
   if (parsed->kind == wire::Kind::kAttach) {
-    admission.on_attach(uplink);
+    if (!lobby.keeps(from, datagram, moment)) admission.on_attach(uplink);
     return true;
   }
   Session* session = sessions.open(uplink);
@@ -242,6 +244,9 @@ void Relay::tick(Instant now) {
   parts_->context.door.tick(now);
   parts_->forwarder.tick(now);
   const bool behind = parts_->context.backlog.take_behind();
+  while (const std::optional<Lobby::Attach> next = parts_->lobby.take(behind, now))
+    parts_->admission.on_attach(
+        {next->from, next->datagram, *wire::parse_cellular(next->datagram), next->moment});
   parts_->admission.tick(behind, now);
   send_introductions(parts_->context, parts_->backhaul, now);
   parts_->backhaul.tick(behind, now);
@@ -254,11 +259,14 @@ Instant Relay::next_wakeup() const {
   if (!parts_->serves_cars) return parts_->backhaul.next_wakeup();
   return std::min({parts_->admission.next_wakeup(), parts_->backhaul.next_wakeup(),
                    parts_->sessions.next_wakeup(), parts_->accounts.next_wakeup(),
-                   parts_->strays.next_wakeup(), parts_->context.door.next_wakeup()});
+                   parts_->strays.next_wakeup(), parts_->context.door.next_wakeup(),
+                   parts_->lobby.next_wakeup()});
 }
 
 void Relay::note_turn(const Door::Turn& turn, Instant now) {
-  if (parts_->context.config.overload_control) parts_->context.door.note_turn(turn, now);
+  if (!parts_->context.config.overload_control) return;
+  parts_->context.door.note_turn(turn, now);
+  parts_->lobby.note_lag(turn.lag);
 }
 
 const DoorRule& Relay::door_rule() const { return parts_->context.door.rule(); }
