@@ -88,7 +88,7 @@ struct Session {
   bool has_viewers = false;  // a sender's, once one has taken its seat
   uint32_t attach_number = 0;
   uint32_t concerns_counter = 0;
-  std::optional<wire::Concerns> concerns;  // a car of 0.5.0 tells none, and wants every record
+  std::optional<wire::Concerns> concerns;
   wire::Credential credential;
   wire::PublicKey relay_key{};  // from which its channel's keys came
 
