@@ -1,5 +1,7 @@
 #include "ledger/rows/day_file.h"
 
+#include "base/quota.h"
+
 namespace sidelink::ledger {
 namespace {
 
@@ -229,6 +231,7 @@ Result<> DayFile::parse_head(ByteView head, uint64_t offset) {
 }
 
 Result<Bytes> DayFile::read(uint64_t offset, uint64_t count) const {
+  give_way();
   offset = std::min(offset, label_.bytes);
   count = std::min(count, label_.bytes - offset);
   return read_(offset, count).and_then([&](Bytes bytes) -> Result<Bytes> {
