@@ -24,7 +24,7 @@ These are the decisions that stand, at least in part. [Replaced decisions, revie
 
 ## Security
 
-- **Frames and datagrams:** [only the sender makes a frame](frame-tags.md); [the first frame](whole-frames.md); [sealing](sealing.md); [cars that outsiders cannot follow](veil.md); [forged handshakes](forged-handshakes.md); [testing it](security-tests.md).
+- **Frames and datagrams:** [only the sender makes a frame](frame-tags.md); [the first frame](whole-frames.md); [sealing](sealing.md); [keys without tables](keys-without-tables.md); [cars that outsiders cannot follow](veil.md); [forged handshakes](forged-handshakes.md); [testing it](security-tests.md).
 - **Keys:** [revocations stand alone](revocations-stand-alone.md); [retired keys](retired-keys.md); [delivery](delivery.md); [asking at the start](asking-at-the-start.md); [merging at every visit](merging-at-every-visit.md); [thin streams ask too](thin-streams-ask.md); [renewals](renewals.md); [the signed city file and readers](signed-city-and-readers.md); [refusing old cars](old-cars.md); [asking for news](asking-for-news.md); [what an edition follows](what-an-edition-follows.md).
 
 ## Operating
@@ -41,7 +41,7 @@ These are the decisions that stand, at least in part. [Replaced decisions, revie
 
 ## Processes
 
-- **Structure:** [around the cores](processes.md); [the event loop](event-loop.md); [a car's threads](car-threads.md); [what limits a relay](relay-capacity.md); [a relay's workers](relay-workers.md); [shedding whole streams](whole-streams.md); [what a datagram costs](relay-datagram-cost.md); [AF_XDP](af-xdp.md); [frames at one relay](frames-at-one-relay.md); [switches that are off](switches.md).
+- **Structure:** [around the cores](processes.md); [the event loop](event-loop.md); [a car's threads](car-threads.md); [what limits a relay](relay-capacity.md); [a relay's workers](relay-workers.md); [shedding whole streams](whole-streams.md); [a lobby for crowds](crowds-at-the-door.md); [what a datagram costs](relay-datagram-cost.md); [AF_XDP](af-xdp.md); [frames at one relay](frames-at-one-relay.md); [switches that are off](switches.md).
 - **Hardware:** [radios and modems](radios-and-modems.md); [named links](named-links.md); [a car's computer](car-computer.md).
 
 ## Lab

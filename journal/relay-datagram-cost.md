@@ -62,4 +62,8 @@ One relay had a quota of one core, served one stream of real cars, and answered 
 and its unit tests passed. In three runs it was throttled in 94 to 115 periods, and 64 of 87 to 70 of 82 damaged frames were rescued. With the call in the readers' own handler, one run was throttled in none,
 rescued 83 of 83, and answered 17 bills against 12 to 20.
 
+That broke unnoticed when open days went into sorted runs. SQLite then took one step for a block of rows, so its handler was seldom called: 62 of 73 frames were rescued, with 125 periods throttled.
+The calls are now where the work is: for each block of a run, each read of a day's file, and every 256 rows of an answer. The same case then rescued 89 of 89, was never throttled, and answered 20 bills against 29.
+`GivingWay` counts a bill's sleeps against its processor time, so the next change of the store cannot lose them. The ledger's own two threads do not wait, since cars wait for their receipts.
+
 [AF_XDP](af-xdp.md) is the other datapath.

@@ -5,6 +5,7 @@ import signal
 import subprocess
 import sys
 import time
+import unittest
 from pathlib import Path
 
 from fleet import GENERATED, Member, until, watching
@@ -13,6 +14,9 @@ from namespaces import NamespaceTest
 
 COUNT_UDP = "meta l4proto udp counter name seen"
 COUNT_IPV4 = "ip protocol udp counter name over4"
+
+needs_relays_queue = unittest.skipIf(NamespaceTest.xdp, "AF_XDP passes the queue by")
+needs_loopback = unittest.skipIf(NamespaceTest.xdp, "a relay on AF_XDP listens on its link alone")
 
 
 class BillsTest(NamespaceTest):
@@ -100,9 +104,11 @@ class Families(BillsTest):
         counted = sum(self.billed("--car", str(number)) for number in (1, 2))
         self.assertAlmostEqual(self.relays[0].metric("cellular_bytes_total") / counted, 1, delta=0.005)
 
+    @needs_loopback
     def test_a_balancer_that_reaches_its_relay_over_ipv6_adds_no_headers(self) -> None:
         self.check_bills_behind_a_balancer(False, "[::1]:7500")
 
+    @needs_loopback
     def test_one_that_reaches_it_over_ipv4_takes_none_away(self) -> None:
         self.check_bills_behind_a_balancer(True, "127.0.0.1:7500")
 
@@ -248,6 +254,7 @@ class NeverLeft(BillsTest):
         receiver.await_more("frames_repaired_total", 3)
         self.check_bills(sender, receiver)
 
+    @needs_relays_queue
     def test_what_the_queue_of_a_relay_drops_is_not_billed(self) -> None:
         sender, receiver = self.pair()
         self.drop_repairs_in_queue(self.relays[1].prefix, "eth0")
@@ -269,6 +276,7 @@ class NeverLeft(BillsTest):
             receiver.await_more("frames_repaired_total", 3)
         self.check_bills(sender, receiver)
 
+    @needs_relays_queue
     def test_nor_is_it_after_that_relay_has_once_been_flooded(self) -> None:
         self.build_city(ipv6=False)
         relay = self.relays[1]
@@ -286,7 +294,12 @@ class NeverLeft(BillsTest):
         sender, receiver = self.pair()
         relay = self.relays[1]
         self.shell(relay.prefix, "ip route add unreachable 10.53.0.0/22")
-        relay.await_more('send_errors_total{link="all"}', 3)
+        if self.xdp:
+            # For a relay with an `interface`, the kernel then seeks each car on that link, and no send fails.
+            until("it seeks a car", lambda: "10.53.1.2" in self.shell(relay.prefix, "ip neigh show"))
+            sender.await_more("frames_sent_total", 30)
+        else:
+            relay.await_more('send_errors_total{link="all"}', 3)
         self.shell(relay.prefix, "ip route del unreachable 10.53.0.0/22; ip route add 10.53.0.0/22 dev eth0")
         sender.await_more("frames_sent_total", 120)  # for longer than the kernel waits for an answer to ARP
         self.check_bills(sender, receiver)
