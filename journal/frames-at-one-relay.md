@@ -1,10 +1,16 @@
 # Counting a viewer's frames at one relay
 
-**Status.** The cause is known, and its first fix lost. Two relays' metrics can still count the same frames.
+**Decision.** A relay's metrics count only the frames that are filed under its own site. A car's report that is due at another relay waits one round, which brings its reports to the relay that has its frames.
 
-A car reports in every other round, and rounds alternate between two relays, so its reports keep to one of them. The car has a rule that brings them back to its home, from when frames were filed under the site of the last report.
-Frames have since gone under the site that repairs them. So a viewer whose home is the other relay never reports to the one that has its frames. 7d8ce1ca has the other relay count them too, and a viewer that reports to both is then counted twice.
+A car reports in every other round, and rounds alternate between two relays, so its reports keep to one of them. The car had a rule that brought them back to its home with an early report, from when frames were filed under the site of the last report.
+Frames have since gone under the site that repairs them. So a viewer whose home was the other relay never reported to the one that had its frames.
 
-In 3ef947e4 the car's rule names the site of its frames, and the relay's rule is gone. Each frame then counted once. With only the relay's rule removed, the repairing relay counted 926 of 2,727 frames.
-The alerts' tests and 258 drawn scenarios passed. But in `ThreeViewers.OfASlowStreamShareTheSearchForTheOneRelayThatHeals`, one of three viewers of a 0.7 Mbps stream then had no repair in time.
-The likely cause, which was not traced, is that an early report takes credit from the search. A repair matters more than a metric, so the change was taken out. The next form should shift the rhythm by putting a report off, which costs nothing.
+| option | result |
+| --- | --- |
+| The other relay counts them too (7d8ce1ca). | A viewer that reports to both is counted twice. |
+| Neither rule | The repairing relay counted 926 of 2,727 frames. |
+| The early report goes to the site of the frames (3ef947e4). | Each frame counted once. But in `ThreeViewers.OfASlowStreamShareTheSearchForTheOneRelayThatHeals`, one of three viewers of a 0.7 Mbps stream had no repair in time, probably because the report took credit from its search. |
+| Each relay counts only what grew between two reports with consecutive numbers. | Not built. It loses the frames at every change of relay. |
+| **The report waits a round.** | Each frame counts once, no report is added, and the car's flag and the relay's table of other sites are gone. |
+
+While the relay that has a car's frames is silent, and no other has repaired it, the car reports every 2.2 s in place of 1.4.
