@@ -1,6 +1,6 @@
 # AF_XDP as a second datapath
 
-**Decision.** With `datapath = "xdp"`, a program on the link gives each uplink to its worker's ring, and workers hand frames straight to the driver. The sockets stay behind it, and take whatever
+**Decision.** With `datapath = "xdp"`, a program on the link gives each uplink to its queue's ring, from which the workers sort it, and workers hand frames straight to the driver. The sockets stay behind it, and take whatever
 only the kernel can receive or send. It is off by default, because it needs privileges and passes the firewall by. **No real card was tried:** every figure and test is on veth.
 
 ## The problem
@@ -13,7 +13,7 @@ A worker now carries 1.8 times the repairs that it does on sockets. [The figures
 
 | question | chosen | what lost, and why |
 | --- | --- | --- |
-| A card steers by addresses, and a stream has one worker. | Each worker has two rings on every queue, which share that queue's pool of frames. Workers take turns at the pool once a batch. | A port for each worker changes the wire and every city file. A card's flow rules cannot be tested here. One reader for each queue that passes frames on adds a hop between cores and a wake-up. |
+| A card steers by addresses, and a stream has one worker. | Each queue has one ring, and whichever worker looks first sorts it into every worker's two trays. | Two of the kernel's rings for each worker on every queue came first, and were [slow to close](#wrong-guesses). A port for each worker changes the wire and every city file. A card's flow rules cannot be tested here. One reader for each queue that passes frames on adds a hop between cores and a wake-up. |
 | How is the program made? | The relay writes its nearly 200 instructions as it starts, with an assembler of 80 lines, and makes four kinds of system call. | C and libbpf need clang in the build and libelf in the product, which is under the LGPL 3 or the GPL 2, for both architectures. Now the packages depend on nothing new. The program calls two helpers, and neither is kept for the GPL. |
 | Where does a frame go? | The kernel is asked for each destination's route and each neighbour, and its news is read before each send. | Answering to the hardware address that a datagram came from ignores the routes. `bpf_fib_lookup` is kept for the GPL. |
 | Neighbours that must be found or checked, fragments, narrow routes, a driver with no room | They go by the socket, which has [its own evidence](stamps-as-evidence.md). | ARP, neighbour discovery, fragments and a queue of our own would each have been written twice. |
@@ -40,4 +40,6 @@ So the relay's own `hold_seconds` leaves out up to 0.3 ms on this datapath. The 
 
 - **`std::ranges::copy` is a `memcpy`.** With GCC 12 and a span, it was a loop over bytes, and at 6.9% of the process the largest item of the first profile. The checksum took 2.4%, and now uses vectors.
 - **Sockets are cheap to close.** The kernel waits for every core at each one. With 14 workers and 16 queues a stop took 24 s on a busy machine, and with 3 and 4 it took 1.7 s. Each is now closed by a thread of its own, and the first stop takes 0.14 s.
-  After a crash they are still closed one by one. One ring for each queue, with the workers fed from it, would end that, and is the design to try if a real card shows it.
+  After a crash they are still closed one by one, and the process holds its port and its folder until then. So there are now 30 of them there, in place of 478.
+  Threads with descriptors of their own would not have helped, since the rings' mappings hold the last reference. A second process that outlives the relay would, but a service manager may kill both.
+  The price is that a frame for a sleeping worker may wait for its queue's worker to look, which takes up to 0.3 ms while that one is busy, and 10 ms while it is stalled. A busy worker never waits, since it sorts for itself.

@@ -67,3 +67,46 @@ The calls are now where the work is: for each block of a run, each read of a day
 `GivingWay` counts a bill's sleeps against its processor time, so the next change of the store cannot lose them. The ledger's own two threads do not wait, since cars wait for their receipts.
 
 [AF_XDP](af-xdp.md) is the other datapath.
+
+## Was there a regression?
+
+One set of runs had given 0.85 of coturn's packets for each CPU-second, and a later one 0.3 to 0.65. d48b8ff1 and fabad1ac then took turns on one quiet machine, three times each, beside a coturn with a thread for each core.
+
+| thousands of timely packets for each CPU-second | d48b8ff1 | fabad1ac | coturn, in all six |
+| --- | --- | --- | --- |
+| two cores, 40,000 a second | 39, 39, 39 | 38, 43, 42 | 42 to 46 |
+| two cores, 70,000 | 56, 55, 54 | 56, 57, 53 | 56 to 62 |
+| two cores, 100,000, which overloads one worker | 46, 59, 60 | 75, 59, 54 | 64 to 79 |
+| one core, 20,000 | 25, 27, 25 | 23, 28, 28 | 29 to 32 |
+| one core, 60,000, which overloads the relay | 24, 40, 35 | 40, 32, 33 | 0 to 67 |
+
+There was none. The first figure was from two cores and the second from one that was overloaded, where a late packet counts for nothing.
+Those runs also flatter us, since coturn spread a light load over two threads, and waking them is dear. `compare` now gives it as many threads as we have workers, and finds each one's peak.
+
+## What stands between sockets and coturn
+
+These are µs for each packet, by `perf`, at 50,000 single packets a second on a shared Xeon. The work is one thread's in both.
+
+| | sidelink | coturn |
+| --- | --- | --- |
+| kernel: sending, without stamps | 2.8 | 2.8 |
+| kernel: receiving | 0.8 | 0.9 |
+| kernel: making and reading stamps | 0.8 | 0 |
+| kernel: sleeping, waking and the rest | 0.6 | 0.4 |
+| user space: two tags, and their keys' tables | 0.7 | 0 |
+| user space: all else | 2.5 | 1.5 |
+| the worker | 8.3 | 5.6 |
+| softirq | 1.9 | 1.2 |
+| the ledger's threads | 0.8 | 0 |
+
+Batches save nothing against coturn's single calls: the cost is the IP stack's. Our kernel time and tags alone are all that coturn spends, and coturn checks no tag on a packet, bills nothing, and never learns whether one left.
+So to equal it, the rest of our code would have to take no time. That rest is about 6,500 instructions by `callgrind`, and no function of it takes over 0.2 µs.
+
+Tickets in a sorted vector, larger blocks for the evidence's queue, remembering the last link and hop, a count before the search for runs, and `-O3` for two parsers were tried together with [keys without tables](keys-without-tables.md).
+With 10,000 cars they took user space from 4.8 to 4.4 µs for each datagram that came, in one pair of profiles. They were not timed apart.
+
+| not built | why |
+| --- | --- |
+| No stamps behind a queue that only refuses. It would save about 13%. | A queue that is replaced while it holds datagrams would then be billed. And the benchmark's `pfifo` would gain, but not `fq_codel`, which is systemd's default. |
+| A connected socket for sending, which numbers its IPv4 packets itself and saves 3% | All cars would be one flow to the queue and to the card. |
+| Waking only for grants, and reading rounds every 2 ms. With 1,000 cars, that would save two wakings in five. | Requests that take the cell are among the rounds, and the kernel cannot tell them apart. The benchmark's hold, which is of repairs, would not have shown that they waited. |

@@ -1,5 +1,6 @@
 // The AF_XDP datapath, on a veth pair of its own. The kernel at the far end judges what it sends.
 #include <gmock/gmock.h>
+#include <poll.h>
 
 #include <set>
 #include <thread>
@@ -9,8 +10,9 @@
 #include "node/relay/steering.h"
 #include "node/relay/xdp_datapath.h"
 #include "node/xdp/frames.h"
-#include "node/xdp/inlet.h"
+#include "node/xdp/link.h"
 #include "node/xdp/outlet.h"
+#include "node/xdp/sorter.h"
 #include "wire/cellular.h"
 
 namespace sidelink::node {
@@ -63,6 +65,11 @@ TEST(XdpFrames, ThoseThatNoRouterWouldHavePassedAreRefused) {
     const size_t headers = xdp::write_headers(std::span(space).last(20), from, from, {}, 0);
     EXPECT_FALSE(xdp::read_frame(ByteView(space).last(20 + headers))) << source;
   }
+}
+
+bool is_readable(const Port* port) {
+  pollfd wanted{port->descriptor(), POLLIN};
+  return poll(&wanted, 1, 0) == 1;
 }
 
 // Its parameter says whether the cars have IPv6. The relay listens on every address.
@@ -232,9 +239,52 @@ TEST_P(Xdp, WhatCameWhileNobodyLookedSaysSo) {
   sender().receive();
   const Instant sent = system_now();
   send_up(*car_, uplink(wire::Kind::kHeartbeat, 0));
-  std::this_thread::sleep_for(5 * xdp::Inlet::kLookEvery);
+  std::this_thread::sleep_for(5 * xdp::kLookEvery);
   const Arrival arrival = next(sender()).value();
   EXPECT_LE(arrival.at - arrival.doubt, sent);
+}
+
+TEST_P(Xdp, WorkersThatSleepAreWokenForWhatComesByAnyQueue) {
+  for (uint64_t stream = 0; stream < 60; ++stream) {
+    if (stream % 5 == 0) car_ = open_car();
+    for (const auto& datapath : datapaths_) datapath->set_polled(false);
+    send_up(*car_, uplink(stream % 4 < 2 ? wire::Kind::kUpload : wire::Kind::kHeartbeat, stream));
+    const auto serve_those_woken = [&] {
+      size_t arrived = 0;
+      for (const auto& datapath : datapaths_) {
+        if (std::ranges::none_of(datapath->lanes(), is_readable)) continue;
+        for (Port* lane : datapath->lanes()) arrived += lane->receive().arrivals.size();
+        datapath->set_polled(false);
+      }
+      return arrived == 1;
+    };
+    ASSERT_TRUE(await(serve_those_woken)) << stream;
+    for (const auto& datapath : datapaths_) ASSERT_TRUE(std::ranges::none_of(datapath->lanes(), is_readable));
+  }
+}
+
+TEST_P(Xdp, AWorkerThatReadsNothingTakesNoFramesFromTheOthers) {
+  for (int round = 0; round < 400; ++round) {
+    for (int count = 0; count < 50; ++count) send_up(*car_, uplink(wire::Kind::kUpload, 1));
+    send_up(*car_, uplink(wire::Kind::kHeartbeat, 0));
+    ASSERT_TRUE(next(sender())) << round;
+  }
+  Port& full = *datapaths_[1]->lanes()[0];
+  size_t arrived = 0;
+  for (Batch batch{.drained = false}; !batch.drained;) arrived += (batch = full.receive()).arrivals.size();
+  EXPECT_EQ(arrived + full.counters().kernel_drops, 400 * 50);
+}
+
+// The kernel closes a dead process's one by one, and each takes up to 50 ms.
+TEST_P(Xdp, ItHasOneSocketForEachQueueAndOneForEachWorker) {
+  size_t sockets = 0;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    int family = 0;
+    socklen_t size = sizeof family;
+    getsockopt(std::stoi(entry.path().filename()), SOL_SOCKET, SO_DOMAIN, &family, &size);
+    sockets += family == AF_XDP ? 1 : 0;
+  }
+  EXPECT_EQ(sockets, xdp::examine(Cable::kLink).value().queues_in + kWorkers);
 }
 
 TEST_P(Xdp, ALateDatagramIsNotSent) {

@@ -16,24 +16,21 @@ namespace {
 // enough for the door to see a queue stand.
 constexpr size_t kGrantsPlaces = 2048;
 constexpr size_t kRestPlaces = 4096;
-constexpr size_t kPlacesMin = 256;  // on one queue, for a burst of one car's
+constexpr size_t kPlacesMin = 256;      // on one queue, for a burst of one car's
+constexpr size_t kUnsortedLeast = 256;  // frames that a queue has left when all of its trays are full
 
 uint32_t places_of(xdp::Lane lane, size_t queues) {
   return std::max(std::bit_floor((lane == xdp::Lane::kGrants ? kGrantsPlaces : kRestPlaces) / queues),
                   kPlacesMin);
 }
 
-// One kind of uplink, from its rings and from its socket. With an outlet, it also sends.
+// One kind of uplink, from its trays and from its socket. With an outlet, it also sends.
 class XdpLane final : public Port {
  public:
-  explicit XdpLane(UdpSocket& socket) : socket_(socket) {}
+  XdpLane(UdpSocket& socket, xdp::Bell& bell) : socket_(socket), bell_(bell) {}
 
-  Result<> listen(const std::shared_ptr<xdp::Queue>& queue, xdp::Socket ring) {
-    if ((inlet_.is_empty() && !readable_.add(socket_.descriptor())) || !readable_.add(ring.descriptor.get()))
-      return fail("cannot watch a socket: {}", last_error());
-    inlet_.add(queue, std::move(ring));
-    return {};
-  }
+  bool wake_for(int descriptor) const { return readable_.add(descriptor); }
+  xdp::Inlet& inlet() { return inlet_; }
   void send_by(xdp::Outlet outlet) { outlet_ = std::move(outlet); }
 
   void close() {
@@ -48,6 +45,7 @@ class XdpLane final : public Port {
   int descriptor() const override { return readable_.descriptor(); }
 
   Batch receive() override {
+    bell_.hush();
     const Batch slow = socket_.receive();
     arrivals_.assign(slow.arrivals.begin(), slow.arrivals.end());
     const bool drained = inlet_.receive(arrivals_, socket_.reply_addresses());
@@ -85,6 +83,7 @@ class XdpLane final : public Port {
 
  private:
   UdpSocket& socket_;
+  xdp::Bell& bell_;
   DescriptorSet readable_;
   xdp::Inlet inlet_;
   std::optional<xdp::Outlet> outlet_;
@@ -96,21 +95,24 @@ class XdpLane final : public Port {
 
 class XdpDatapath final : public Datapath {
  public:
-  XdpDatapath(std::shared_ptr<SocketDatapath> sockets, std::shared_ptr<xdp::Program> program, size_t worker)
-      : sockets_(std::move(sockets)), program_(std::move(program)), worker_(worker) {}
+  XdpDatapath(std::shared_ptr<SocketDatapath> sockets, std::shared_ptr<xdp::Program> program,
+              std::shared_ptr<xdp::Bell> bell, size_t worker)
+      : sockets_(std::move(sockets)), program_(std::move(program)), bell_(std::move(bell)), worker_(worker) {}
 
-  Result<> open(const xdp::Link& link, std::span<const std::shared_ptr<xdp::Queue>> queues, size_t sends_by) {
-    for (size_t index = 0; index < queues.size(); ++index) {
-      for (const auto& [kind, lane] :
-           {std::pair(xdp::Lane::kGrants, &grants_), std::pair(xdp::Lane::kRest, &rest_)}) {
-        Result<xdp::Socket> ring = queues[index]->open_to_receive(places_of(kind, queues.size()));
-        if (!ring) return fail(ring.error());
-        if (Result<> steered = program_->steer(index, worker_, kind, ring->descriptor); !steered)
-          return steered;
-        if (Result<> heard = lane->listen(queues[index], std::move(*ring)); !heard) return heard;
-      }
+  // Every worker sorts every queue, but each queue wakes only one.
+  Result<> open(const xdp::Link& link, std::span<const std::shared_ptr<xdp::Sorter>> sorters, size_t workers,
+                std::shared_ptr<xdp::Queue> sends_by) {
+    bool watches = grants_.wake_for(sockets_->grants().descriptor()) &&
+                   rest_.wake_for(sockets_->rest().descriptor()) && grants_.wake_for(bell_->descriptor());
+    for (size_t index = 0; index < sorters.size(); ++index) {
+      const std::shared_ptr<xdp::Sorter>& sorter = sorters[index];
+      const bool is_ours = index % workers == worker_;
+      watches = watches && (!is_ours || grants_.wake_for(sorter->queue().arrivals().descriptor.get()));
+      grants_.inlet().add(sorter, sorter->tray(worker_, xdp::Lane::kGrants), false);
+      rest_.inlet().add(sorter, sorter->tray(worker_, xdp::Lane::kRest), is_ours);
     }
-    xdp::Outlet::Setup setup{queues[sends_by], link.interface};
+    if (!watches) return fail("cannot watch a socket: {}", last_error());
+    xdp::Outlet::Setup setup{std::move(sends_by), link.interface};
     if (worker_ == 0) setup.on_addresses_changed = [this] { program_->follow_addresses(); };
     return xdp::Outlet::open(setup, sockets_->rest()).map([&](xdp::Outlet outlet) {
       rest_.send_by(std::move(outlet));
@@ -124,9 +126,14 @@ class XdpDatapath final : public Datapath {
     sockets_->admit(rule);
   }
 
-  void set_polled(bool polled) override { sockets_->set_polled(polled); }
+  void set_polled(bool polled) override {
+    sockets_->set_polled(polled);
+    if (polled) return;
+    bell_->arm();
+    if (grants_.inlet().has_sorted() || rest_.inlet().has_sorted()) bell_->ring();
+  }
   bool merges_runs() const override { return false; }
-  Duration read_every() const override { return xdp::Inlet::kLookEvery; }
+  Duration read_every() const override { return xdp::kLookEvery; }
   bool is_open() const override { return sockets_->is_open(); }
 
   void close() override {
@@ -139,9 +146,10 @@ class XdpDatapath final : public Datapath {
  private:
   std::shared_ptr<SocketDatapath> sockets_;
   std::shared_ptr<xdp::Program> program_;
+  const std::shared_ptr<xdp::Bell> bell_;
   const size_t worker_;
-  XdpLane grants_{sockets_->grants()};
-  XdpLane rest_{sockets_->rest()};
+  XdpLane grants_{sockets_->grants(), *bell_};
+  XdpLane rest_{sockets_->rest(), *bell_};
 };
 
 Result<Datapaths> open_on(const xdp::Link& link, UdpSocket& first, size_t workers, Duration patience) {
@@ -150,14 +158,21 @@ Result<Datapaths> open_on(const xdp::Link& link, UdpSocket& first, size_t worker
   const auto program = std::make_shared<xdp::Program>(std::move(*loaded));
 
   const size_t senders = std::min(link.queues_in, link.queues_out);
-  const size_t frames_each = places_of(xdp::Lane::kGrants, link.queues_in) +
-                             places_of(xdp::Lane::kRest, link.queues_in) + 2 * xdp::Inlet::kBatchMax;
+  const std::array places{places_of(xdp::Lane::kGrants, link.queues_in),
+                          places_of(xdp::Lane::kRest, link.queues_in)};
+  const size_t frames_each = places[0] + places[1] + 2 * xdp::Inlet::kBatchMax;
+  std::vector<std::shared_ptr<xdp::Bell>> bells(workers);
+  std::ranges::generate(bells, [] { return std::make_shared<xdp::Bell>(); });
   std::vector<std::shared_ptr<xdp::Queue>> queues;
+  std::vector<std::shared_ptr<xdp::Sorter>> sorters;
   for (uint32_t index = 0; index < link.queues_in; ++index) {
     const size_t outlets = index < senders ? (workers + senders - 1 - index) / senders : 0;
-    auto queue = xdp::Queue::open(
-        {link.interface, index, workers * frames_each, outlets * xdp::Outlet::kFrames, patience});
+    auto queue = xdp::Queue::open({link.interface, index, workers * frames_each + kUnsortedLeast,
+                                   outlets * xdp::Outlet::kFrames, patience});
     if (!queue) return fail(queue.error());
+    if (const Result<> steered = program->steer(index, (*queue)->arrivals().descriptor); !steered)
+      return fail(steered.error());
+    sorters.push_back(std::make_shared<xdp::Sorter>(*queue, bells, places));
     queues.push_back(std::move(*queue));
   }
 
@@ -165,8 +180,8 @@ Result<Datapaths> open_on(const xdp::Link& link, UdpSocket& first, size_t worker
   if (!sockets) return fail(sockets.error());
   Datapaths all;
   for (size_t worker = 0; worker < workers; ++worker) {
-    const auto datapath = std::make_shared<XdpDatapath>((*sockets)[worker], program, worker);
-    if (const Result<> opened = datapath->open(link, queues, worker % senders); !opened)
+    const auto datapath = std::make_shared<XdpDatapath>((*sockets)[worker], program, bells[worker], worker);
+    if (const Result<> opened = datapath->open(link, sorters, workers, queues[worker % senders]); !opened)
       return fail(opened.error());
     all.push_back(datapath);
   }

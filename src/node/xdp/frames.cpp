@@ -78,6 +78,12 @@ std::optional<Datagram> read_frame(ByteView frame) {
   return can_be_answered(datagram.from) ? std::optional(datagram) : std::nullopt;
 }
 
+ByteView after_headers(ByteView frame) {
+  if (frame.size() < kEthernetBytes) return {};
+  const bool ipv4 = read<ether_header>(frame.data()).ether_type == htons(ETHERTYPE_IP);
+  return frame.subspan(std::min(kEthernetBytes + (ipv4 ? kIpv4HeaderBytes : kIpv6HeaderBytes), frame.size()));
+}
+
 size_t write_headers(std::span<uint8_t> payload, const Address& from, const Address& to,
                      const EthernetAddresses& ethernet, uint16_t number) {
   uint8_t* first = payload.data();

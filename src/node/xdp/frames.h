@@ -24,6 +24,7 @@ struct Datagram {
 // IPv4 checksum are wrong, or no answer could go to its source. The datagram's tag stands in for UDP's
 // checksum, which a virtual link leaves unfinished.
 std::optional<Datagram> read_frame(ByteView frame);
+ByteView after_headers(ByteView frame);  // of such a frame, with nothing checked
 
 // Writes the headers into the bytes before `payload`, and gives how many they are. Routers may cut up IPv4,
 // for which `number` must differ from that of any recent datagram.

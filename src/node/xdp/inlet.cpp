@@ -1,6 +1,5 @@
 #include "node/xdp/inlet.h"
 
-#include <absl/container/inlined_vector.h>
 #include <sys/socket.h>
 
 #include "base/prefetch.h"
@@ -21,66 +20,63 @@ uint64_t drops_of(const Socket& socket) {
 
 }  // namespace
 
-void Inlet::add(std::shared_ptr<Queue> queue, Socket socket) {
-  std::vector<Sighting> sightings(socket.ring.items.size());
-  sources_.push_back({std::move(queue), std::move(socket), std::move(sightings)});
-  looked_at_ = system_now();
+void Inlet::add(std::shared_ptr<Sorter> sorter, Tray& tray, bool counts_for_queue) {
+  sources_.push_back({std::move(sorter), &tray, counts_for_queue});
 }
 
-// The clock is read last, so that no frame is dated before it came.
-void Inlet::look() {
-  absl::InlinedVector<uint32_t, 64> ends;
-  for (const Source& source : sources_) ends.push_back(source.socket.ring.produced());
-  const Instant now = system_now();
-  const Duration gap = now - std::exchange(looked_at_, now);
-  const Sighting sighting{now, gap > 2 * kLookEvery ? gap : 0us};
-  for (size_t index = 0; index < sources_.size(); ++index) {
-    for (Source& source = sources_[index]; source.seen_until != ends[index]; ++source.seen_until)
-      source.sightings[source.seen_until & (source.sightings.size() - 1)] = sighting;
-  }
+bool Inlet::has_sorted() const {
+  return std::ranges::any_of(sources_,
+                             [](const Source& each) { return each.tray->filled != each.tray->taken; });
+}
+
+void Inlet::count_drops(Instant now) {
   if (now < drops_read_at_ + kDropsReadEvery || sources_.empty()) return;
   drops_read_at_ = now;
   counters_.kernel_drops = 0;
-  for (const Source& source : sources_) counters_.kernel_drops += drops_of(source.socket);
+  for (const auto& [sorter, tray, counts_for_queue, held] : sources_)
+    counters_.kernel_drops += tray->drops + (counts_for_queue ? drops_of(sorter->queue().arrivals()) : 0);
 }
 
 bool Inlet::receive(std::vector<Arrival>& arrivals, ReplyAddresses* replies) {
+  const Instant now = system_now();
   for (Source& source : sources_) {
-    if (!source.held.empty()) source.queue->give_back_arrivals(source.held);
+    if (!source.held.empty()) source.sorter->queue().give_back_arrivals(source.held);
     source.held.clear();
+    source.sorter->sort(now);
   }
-  look();
+  count_drops(now);
   ++turn_;
-  size_t room = kBatchMax;
+  uint32_t room = kBatchMax;
   bool drained = true;
   for (size_t step = 0; step < sources_.size(); ++step) {
     Source& source = sources_[(turn_ + step) % sources_.size()];
-    const size_t count = std::min<size_t>(source.seen_until - source.read_until, room);
+    const uint32_t waiting = source.tray->filled - source.tray->taken;
+    const uint32_t count = std::min(waiting, room);
     if (count > 0) read(source, count, arrivals, replies);
     room -= count;
-    drained = drained && source.read_until == source.seen_until;
+    drained = drained && count == waiting;
   }
   return drained;
 }
 
-// Another core wrote the frames, so all are asked for before any is read.
-void Inlet::read(Source& source, size_t count, std::vector<Arrival>& arrivals, ReplyAddresses* replies) {
-  const Ring<xdp_desc>& ring = source.socket.ring;
-  const uint32_t end = source.read_until + count;
-  for (uint32_t place = source.read_until; place != end; ++place)
-    prefetch(source.queue->at(ring[place].addr), 2 * kHeadersBytesMax);
-  for (; source.read_until != end; ++source.read_until) {
-    const xdp_desc& frame = ring[source.read_until];
+// Another core may have sorted the frames, so all are asked for before any is read.
+void Inlet::read(Source& source, uint32_t count, std::vector<Arrival>& arrivals, ReplyAddresses* replies) {
+  Tray& tray = *source.tray;
+  const Queue& queue = source.sorter->queue();
+  const uint32_t first = tray.taken;
+  for (uint32_t step = 0; step < count; ++step)
+    prefetch(queue.at(tray[first + step].place.addr), 2 * kHeadersBytesMax);
+  for (uint32_t step = 0; step < count; ++step) {
+    const auto& [frame, seen, doubt] = tray[first + step];
     source.held.push_back(frame.addr);
-    const std::optional<Datagram> datagram = read_frame({source.queue->at(frame.addr), frame.len});
+    const std::optional<Datagram> datagram = read_frame({queue.at(frame.addr), frame.len});
     if (!datagram) continue;
-    const auto [at, doubt] = source.sightings[source.read_until & (source.sightings.size() - 1)];
-    arrivals.push_back({.from = datagram->from, .at = at, .bytes = datagram->bytes, .doubt = doubt});
+    arrivals.push_back({.from = datagram->from, .at = seen, .bytes = datagram->bytes, .doubt = doubt});
     if (replies != nullptr) replies->note(datagram->from, {datagram->to.ip});
     ++counters_.datagrams_in;
     counters_.bytes_in += datagram->bytes.size();
   }
-  ring.consume_until(end);
+  tray.taken = first + count;
 }
 
 }  // namespace sidelink::node::xdp

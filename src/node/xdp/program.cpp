@@ -22,7 +22,6 @@ using enum Assembler::Register;
 using wire::first_byte;
 using wire::Kind;
 
-constexpr size_t kLanes = 2;
 constexpr size_t kAddressesMax = 256;  // the sockets serve any further ones
 
 struct Rule {
@@ -136,18 +135,8 @@ void apply_door(Assembler& code, int workers, const Descriptor& rules) {
   code.place("admitted");
 }
 
-// A socket's place is as in Program::steer().
-void redirect(Assembler& code, int workers, const Descriptor& sockets) {
+void redirect(Assembler& code, const Descriptor& sockets) {
   code.load<uint32_t>(kR2, kContext, offsetof(xdp_md, rx_queue_index));
-  code.compute32(BPF_MUL, kR2, workers);
-  code.load<uint32_t>(kR1, kStack, kWorkerOnStack);
-  code.compute32(BPF_ADD, kR2, kR1);
-  code.compute32(BPF_MUL, kR2, int{kLanes});
-  code.load<uint8_t>(kR1, kUdp, kUdpBytes);
-  for (const Kind grant : {Kind::kUpload, Kind::kRelease})
-    code.jump_if(kR1, BPF_JEQ, int{first_byte(grant)}, "lane");
-  code.compute32(BPF_ADD, kR2, static_cast<int>(Lane::kRest));
-  code.place("lane");
   code.name_map(kR1, sockets);
   code.move(kR3, int{XDP_PASS});  // if there is no such socket
   code.call(BPF_FUNC_redirect_map);
@@ -207,17 +196,17 @@ std::set<std::array<uint8_t, 16>> own_addresses(const Address& listen) {
 }  // namespace
 
 Result<Program> Program::load(const Address& listen, size_t workers, size_t queues) {
-  Program made(listen, workers);
+  Program made(listen);
   made.addresses_ = make_map(BPF_MAP_TYPE_HASH, sizeof listen.ip, 1, kAddressesMax);
   made.rules_ = make_map(BPF_MAP_TYPE_ARRAY, sizeof(uint32_t), sizeof(Rule), workers);
-  made.sockets_ = make_map(BPF_MAP_TYPE_XSKMAP, sizeof(uint32_t), sizeof(int), queues * workers * kLanes);
+  made.sockets_ = make_map(BPF_MAP_TYPE_XSKMAP, sizeof(uint32_t), sizeof(int), queues);
   if (!made.addresses_ || !made.rules_ || !made.sockets_)
     return fail("the kernel refuses the program's tables: {}", last_error());
   Assembler code;
   read_headers(code);
   take_only_uplinks(code, listen.port, made.addresses_);
   apply_door(code, static_cast<int>(workers), made.rules_);
-  redirect(code, static_cast<int>(workers), made.sockets_);
+  redirect(code, made.sockets_);
   made.program_ = Descriptor(command(BPF_PROG_LOAD, [&](bpf_attr& program) {
     program.prog_type = BPF_PROG_TYPE_XDP;
     program.insn_cnt = code.code().size();
@@ -233,10 +222,9 @@ Result<Program> Program::load(const Address& listen, size_t workers, size_t queu
   return made;
 }
 
-Result<> Program::steer(size_t queue, size_t worker, Lane lane, const Descriptor& socket) const {
-  const auto place = static_cast<uint32_t>((queue * workers_ + worker) * kLanes + static_cast<size_t>(lane));
+Result<> Program::steer(uint32_t queue, const Descriptor& socket) const {
   const int descriptor = socket.get();
-  if (change(sockets_, &place, &descriptor)) return {};
+  if (change(sockets_, &queue, &descriptor)) return {};
   return fail("the kernel refuses a socket for the program: {}", last_error());
 }
 

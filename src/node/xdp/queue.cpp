@@ -88,7 +88,7 @@ Result<> Queue::make_pool() {
   if (!make_ring(owner_.descriptor, XDP_UMEM_FILL_RING, std::bit_ceil(setup_.frames_in), fill_) ||
       !make_ring(owner_.descriptor, XDP_UMEM_COMPLETION_RING, std::bit_ceil(setup_.frames_out + 1),
                  completions_) ||
-      !set_option(owner_.descriptor, SOL_XDP, XDP_TX_RING, 1))
+      !make_ring(owner_.descriptor, XDP_RX_RING, std::bit_ceil(setup_.frames_in), owner_.ring))
     return fail("the kernel refuses AF_XDP's rings: {}", last_error());
   for (uint32_t frame = 0; frame < setup_.frames_in; ++frame) fill_[frame] = frame * kFrameBytes;
   fill_.produce_until(setup_.frames_in);
@@ -97,13 +97,9 @@ Result<> Queue::make_pool() {
   return {};
 }
 
-Result<Socket> Queue::open_to_receive(uint32_t places) const { return open_beside(XDP_RX_RING, places); }
-
-Result<Socket> Queue::open_to_send(uint32_t places) const { return open_beside(XDP_TX_RING, places); }
-
-Result<Socket> Queue::open_beside(int ring, uint32_t places) const {
+Result<Socket> Queue::open_to_send(uint32_t places) const {
   Socket socket{open_socket()};
-  if (!socket.descriptor || !make_ring(socket.descriptor, ring, places, socket.ring) ||
+  if (!socket.descriptor || !make_ring(socket.descriptor, XDP_TX_RING, places, socket.ring) ||
       !bind(socket.descriptor, {AF_XDP, XDP_SHARED_UMEM, setup_.interface, setup_.index,
                                 static_cast<uint32_t>(owner_.descriptor.get())}))
     return fail("cannot open an AF_XDP socket on its queue {}: {}", setup_.index, last_error());

@@ -1,7 +1,7 @@
 // AF_XDP's memory and rings on one of a link's queues.
 //
 // The kernel gives a frame only to a socket of the queue by which it came, and all of a queue's sockets share
-// one pool of frames. So each worker has sockets on every queue, and the workers take turns at its pool.
+// one pool of frames, at which the workers take turns.
 // The kernel copies each frame: without that, it would not tell which ones a driver has dropped.
 #pragma once
 
@@ -66,7 +66,7 @@ class Queue {
   };
   static Result<std::shared_ptr<Queue>> open(const Setup& setup);
 
-  Result<Socket> open_to_receive(uint32_t places) const;
+  const Socket& arrivals() const { return owner_; }  // its ring has a place for every frame
   Result<Socket> open_to_send(uint32_t places) const;
 
   uint8_t* at(uint64_t frame) const { return pool_.get() + frame; }
@@ -79,11 +79,10 @@ class Queue {
  private:
   explicit Queue(const Setup& setup) : setup_(setup) {}
   Result<> make_pool();
-  Result<Socket> open_beside(int ring, uint32_t places) const;
 
   const Setup setup_;
   Mapping pool_;
-  Socket owner_;  // which the pool belongs to. It carries nothing, and outlives the mappings of its rings
+  Socket owner_;  // which the pool belongs to. It outlives the mappings of its rings
   std::mutex filling_;
   Ring<uint64_t> fill_;
   std::mutex completing_;
