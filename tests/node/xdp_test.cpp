@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <poll.h>
 
+#include <filesystem>
 #include <set>
 #include <thread>
 
