@@ -17,6 +17,7 @@ COUNT_IPV4 = "ip protocol udp counter name over4"
 
 needs_relays_queue = unittest.skipIf(NamespaceTest.xdp, "AF_XDP passes the queue by")
 needs_loopback = unittest.skipIf(NamespaceTest.xdp, "a relay on AF_XDP listens on its link alone")
+needs_macvlan = unittest.skipIf(NamespaceTest.xdp, "AF_XDP needs a card")
 
 
 class BillsTest(NamespaceTest):
@@ -160,6 +161,7 @@ class Families(BillsTest):
 
 
 class Drivers(BillsTest):
+    @needs_macvlan
     def test_a_bill_is_exact_with_a_dead_neighbour_and_a_driver_that_stamps_nothing(self) -> None:
         """The relays share a LAN of macvlans, and the third machine is not on it."""
         self.build_hub(ipv6=False)

@@ -37,13 +37,6 @@ size_t caused_bytes(const wire::UpMessage& message, const Prices& prices) {
   return bytes;
 }
 
-// Rounds alternate between two relays, so reports keep to one. A relay's metrics have only the frames that
-// are filed under its site, so a report that is due at the other waits a round.
-Duration report_gap(const StreamAt& place, const UsageLog& usage) {
-  const std::optional<wire::ReportEntry> frames = usage.unsaved_video(place.stream);
-  return frames && frames->site != place.site ? kReportGap + kRoundGap : kReportGap;
-}
-
 }  // namespace
 
 int64_t RelayLink::unused_by_reply(size_t probes) {
@@ -166,13 +159,18 @@ bool RelayLink::post(const Route& route, wire::UpMessage message, Instant now) {
   if (is_try && post_try_with_report(route, message, now)) return true;
   if (!is_try && session != nullptr && hand_in_deposit(route, message, now)) return true;
   const bool is_call = message.kind() == wire::Kind::kHeartbeat;
-  const Duration gap = is_call               ? 2 * kReportGap
-                       : unacknowledged_ > 1 ? kRepeatGap
-                                             : report_gap(route.place, usage_);
-  // A long report must not take what a search for a relay needs.
+  // Rounds alternate between two relays, so reports keep to one. A relay's metrics have only the frames that
+  // are filed under its site. So the rhythm returns to the car's own, or waits a round for another that has
+  // them.
+  const auto frames = usage_.is_seeking() ? std::nullopt : usage_.unsaved_video(route.place.stream);
+  const bool frames_away = frames && frames->site != home_;
+  const Duration usual = kReportGap + (frames_away && frames->site != route.place.site ? kRoundGap : 0us);
+  const Duration gap = is_call ? 2 * kReportGap : unacknowledged_ > 1 ? kRepeatGap : usual;
+  // A long or early report must not take what a search for a relay needs.
   const bool spare =
       route.allowance.available(now) >= context_.prices(route.allowance).for_headers(kCreditKept);
-  const bool reports = session != nullptr && !is_try && now - reported_at_ >= gap;
+  const bool returns = spare && !is_call && route.place.site == home_ && reported_away_ && !frames_away;
+  const bool reports = session != nullptr && !is_try && (now - reported_at_ >= gap || returns);
   // An acknowledgement may take two rounds. A car that has missed one pays for a receipt.
   // So does one whose report has had to wait, as it does while the car keeps trying new relays.
   const bool waited = !is_call && reported_at_ != kLongAgo && now - reported_at_ > 2 * kReportGap;
@@ -249,6 +247,7 @@ bool RelayLink::send(const Route& route, wire::UpMessage& message, size_t entrie
   if (message.origin) usage_.note_told(*message.origin, stream_on_day, place.site);
   if (reports && in_rhythm) {
     reported_at_ = now;
+    reported_away_ = place.site != home_;
     ++unacknowledged_;
   }
   sessions_.send(place, std::move(*datagram), now);

@@ -113,6 +113,7 @@ class RelayLink {
   Instant handed_in_at_ = kLongAgo;
   Instant deposit_unpaid_since_ = kNever;
   Instant reported_at_ = kLongAgo;
+  bool reported_away_ = false;
   int unacknowledged_ = 0;  // reports since the last acknowledgement
 };
 
