@@ -33,7 +33,8 @@ TEST(GivingWay, ABillSleepsEveryFewMillisecondsOfItsWork) {
   OpenStore store(folder.path());
   std::thread([&] {
     let_this_thread_wait_for_quota();
-    while (used_by_this_thread().processor < 200ms) ASSERT_FALSE(answer_from(*store, question)->car_days.empty());
+    while (used_by_this_thread().processor < 200ms)
+      ASSERT_FALSE(answer_from(*store, question)->car_days.empty());
     const auto [processor, sleeps] = used_by_this_thread();
     EXPECT_GT(sleeps, processor / 4ms);
   }).join();

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-
 #include "base/quota.h"
 
 namespace sidelink::ledger {
