@@ -40,6 +40,9 @@ So the relay's own `hold_seconds` leaves out up to 0.3 ms on this datapath. The 
 
 - **`std::ranges::copy` is a `memcpy`.** With GCC 12 and a span, it was a loop over bytes, and at 6.9% of the process the largest item of the first profile. The checksum took 2.4%, and now uses vectors.
 - **Sockets are cheap to close.** The kernel waits for every core at each one. With 14 workers and 16 queues a stop took 24 s on a busy machine, and with 3 and 4 it took 1.7 s. Each is now closed by a thread of its own, and the first stop takes 0.14 s.
-  After a crash they are still closed one by one, and the process holds its port and its folder until then. So there are now 30 of them there, in place of 478.
+  After a crash they are still closed one by one, and the process holds its port and its folder until then. So there are now 30 of them there, in place of 478. On a busy machine, in turn, the killed process was gone after 2.0, 1.9 and 0.6 s, against 6.2, 4.3 and 21.6.
   Threads with descriptors of their own would not have helped, since the rings' mappings hold the last reference. A second process that outlives the relay would, but a service manager may kill both.
   The price is that a frame for a sleeping worker may wait for its queue's worker to look, which takes up to 0.3 ms while that one is busy, and 10 ms while it is stalled. A busy worker never waits, since it sorts for itself.
+
+One case of `test_bills` failed on AF_XDP, since it waits for sends to fail behind an unreachable route. For a socket that is bound to its link, as AF_XDP's must be, the kernel takes no notice of that route and seeks each car on the link.
+On AF_XDP the case now waits until it does so, and the bills are exact. Five cases are skipped there, since they need the relay's queue, its loopback or a macvlan.

@@ -174,6 +174,17 @@ void Accounts::count_video(Video& known, const Video& reported) {
   follow(&Video::stream_bytes, Counter::kStreamBytes);
 }
 
+// The first entry is this site's. Of another's, only what grows from here on counts, since that site may have
+// been told of the rest.
+void Accounts::follow_video(Reported& reported, std::span<const wire::ReportEntry> entries) {
+  count_video(reported.video, entries.front().video);
+  if (reported.elsewhere.size() >= wire::kReportEntriesMax) reported.elsewhere.clear();
+  for (const wire::ReportEntry& entry : entries.subspan(1)) {
+    if (entry.writer || entry.stream != entries.front().stream || entry.video == Video{}) continue;
+    count_video(reported.elsewhere.try_emplace(entry.site, entry.video).first->second, entry.video);
+  }
+}
+
 void Accounts::submit_report(const Payer& payer, const wire::Credential& held, uint32_t counter,
                              const wire::UsageReport& report, const Receipt& receipt, Instant now,
                              std::span<const LedgerEntry> deposited) {
@@ -188,7 +199,7 @@ void Accounts::submit_report(const Payer& payer, const wire::Credential& held, u
     account.reported_until = std::max(account.reported_until, counter + 1);
     Reported& reported = reported_[{payer.car, first.stream}];
     reported.handshake = payer.handshake;
-    count_video(reported.video, first.video);
+    follow_video(reported, report.entries);
     const bool routine = report.entries.size() == 1 && !report.standing && !receipt.closing_echo;
     if (routine && context_.commons.accounts > kAccountsBusy && now - reported.submitted < kReportGapBusy)
       return;

@@ -13,6 +13,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <deque>
+#include <map>
 
 #include "base/prefetch_map.h"
 #include "relay/context.h"
@@ -109,6 +110,8 @@ class Accounts {
     uint64_t handshake = 0;  // of the last of those, with whose account this is forgotten
     Instant submitted = kLongAgo;
     Video video;
+    std::map<SiteId, Video>
+        elsewhere;  // its frames go under the site that repairs them, which may be another
   };
   struct Ticket {
     Instant issued;
@@ -123,6 +126,7 @@ class Accounts {
   Account& count(const Payer& payer, StreamId stream_on_day, uint64_t up, uint64_t down, Instant now);
   bool may_grow(const Key& key, const Account& account, Instant now) const;
   void count_video(Video& known, const Video& reported);
+  void follow_video(Reported& reported, std::span<const wire::ReportEntry> entries);
   void confirm(WallTime time, Instant now);
   void note_clock_check(CarId car, const wire::ClockCheck& check, Instant now);
   bool hand_over(const Key& key, Account& account, Instant now);  // false if our own counts had not grown

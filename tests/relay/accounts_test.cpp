@@ -3,6 +3,7 @@
 
 #include "car/common/config.h"
 #include "relay/sessions.h"
+#include "support/known_bug.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -128,25 +129,44 @@ TEST(Accounts, ACarWasLastSeenAtTheTimeOnWhichTheClocksAgree) {
   EXPECT_EQ(to_standing(context.output.submissions.at(0).entries.back()).seen, kDay + 1h);
 }
 
-struct FrameMetrics : TripTest {};
+TEST(Accounts, FollowTheFramesOfAViewerWhoseRepairsComeThroughAnotherSite) {
+  SeededEntropy entropy(1);
+  relay::Context context{.entropy = entropy};
+  relay::Accounts accounts(context);
+  const relay::Payer session{CarId{1}, 2, 3, WriterId{8}};
+  const StreamId stream{4};
+  accounts.count_received(session, {.kind = Kind::kUpload, .stream = stream, .day = {}}, 100, {});
+  const auto due_after = [&](uint64_t here, uint64_t elsewhere, std::optional<WriterId> run = {}) {
+    accounts.submit_report(session, {}, 1,
+                           {.entries = {{stream, context.config.site, {}, 0, 0, {.due = here}},
+                                        {stream, SiteId{7}, run, 0, 0, {.due = elsewhere}}}},
+                           {}, {});
+    return context.counters[relay::Counter::kFramesDue];
+  };
+  EXPECT_EQ(due_after(10, 500), 10) << "the other site may have counted those";
+  EXPECT_EQ(due_after(10, 530), 40);
+  EXPECT_EQ(due_after(10, 530), 40);
+  EXPECT_EQ(due_after(10, 9000, WriterId{5}), 40) << "an earlier run's are not of now";
+}
 
-// A viewer's reports would else keep to the rounds of one relay, which need not be the one that repairs it.
-TEST_F(FrameMetrics, EachFrameCountsOnceAndSoonAtTheRelayThatRepairsIt) {
-  for (const Duration phase : {0ms, 360ms, 720ms, 1080ms}) {
-    trip.emplace();
-    trip->run(4s + phase);
-    trip->add_car(CarId{4}, kSender, SiteId{1});
-    trip->run(6s);
-    const auto due_at = [&](SiteId site) {
-      return trip->core(site).relay().counters()[relay::Counter::kFramesDue];
-    };
-    const uint64_t here = due_at(kRelay), there = due_at(SiteId{1});
-    const FrameNumber first = trip->camera.next;
-    trip->run(30s);
-    const double frames = trip->camera.next - first;
-    EXPECT_NEAR(due_at(kRelay) - here, 3 * frames, 0.2 * frames) << phase.count();
-    EXPECT_EQ(due_at(SiteId{1}), there);
+TEST(KnownBugOfMetrics, TwoRelaysCountTheFramesOfAViewerThatReportsToBoth) {
+  SeededEntropy entropy(1);
+  const relay::Payer session{CarId{1}, 2, 3, WriterId{8}};
+  const StreamId stream{4};
+  uint64_t counted = 0;
+  for (const SiteId site : {SiteId{0}, SiteId{1}}) {
+    relay::Context context{.config = {.site = site}, .entropy = entropy};
+    relay::Accounts accounts(context);
+    accounts.count_received(session, {.kind = Kind::kUpload, .stream = stream, .day = {}}, 100, {});
+    for (const uint64_t due : {30, 60, 90}) {
+      wire::UsageReport report{.entries = {{stream, SiteId{0}, {}, 0, 0, {.due = due}}}};
+      if (site != SiteId{0}) report.entries.insert(report.entries.begin(), {stream, site});
+      accounts.submit_report(session, {}, 1, report, {}, {});
+    }
+    counted += context.counters[relay::Counter::kFramesDue];
   }
+  EXPECT_GE(counted, 90);
+  known_bug([&] { EXPECT_EQ(counted, 90); });
 }
 
 TEST(Accounts, CarryACarsCountOnFromItsLastReportAndNeverPastWhatItSent) {

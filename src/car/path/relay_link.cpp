@@ -159,17 +159,12 @@ bool RelayLink::post(const Route& route, wire::UpMessage message, Instant now) {
   if (is_try && post_try_with_report(route, message, now)) return true;
   if (!is_try && session != nullptr && hand_in_deposit(route, message, now)) return true;
   const bool is_call = message.kind() == wire::Kind::kHeartbeat;
-  // Rounds alternate between two relays, so reports keep to one. A relay's metrics have only the frames that
-  // are filed under its site. So the rhythm returns to the car's own, or waits a round for another that has
-  // them.
-  const auto frames = usage_.is_seeking() ? std::nullopt : usage_.unsaved_video(route.place.stream);
-  const bool frames_away = frames && frames->site != home_;
-  const Duration usual = kReportGap + (frames_away && frames->site != route.place.site ? kRoundGap : 0us);
-  const Duration gap = is_call ? 2 * kReportGap : unacknowledged_ > 1 ? kRepeatGap : usual;
+  const Duration gap = is_call ? 2 * kReportGap : unacknowledged_ > 1 ? kRepeatGap : kReportGap;
   // A long or early report must not take what a search for a relay needs.
   const bool spare =
       route.allowance.available(now) >= context_.prices(route.allowance).for_headers(kCreditKept);
-  const bool returns = spare && !is_call && route.place.site == home_ && reported_away_ && !frames_away;
+  // Frames count under the site of the last report, so the rhythm returns to the rounds of the car's own.
+  const bool returns = spare && !is_call && route.place.site == home_ && reported_away_;
   const bool reports = session != nullptr && !is_try && (now - reported_at_ >= gap || returns);
   // An acknowledgement may take two rounds. A car that has missed one pays for a receipt.
   // So does one whose report has had to wait, as it does while the car keeps trying new relays.

@@ -38,7 +38,6 @@ class UsageLog {
   void count_video(StreamId stream, const Video& video);
   // The times of views can wait, so they are in no report while a search for a path may need the bytes.
   void note_seeking(bool seeking) { seeking_ = seeking; }
-  bool is_seeking() const { return seeking_; }
 
   // A report of up to `entries_max` totals, for a datagram of that stream to that site. It includes that
   // datagram, which has `carrier_bytes` besides the report. `staying_in` is its session, unless it is
