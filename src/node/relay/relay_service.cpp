@@ -88,7 +88,7 @@ RelayService::~RelayService() = default;
 
 Result<std::unique_ptr<RelayService>> RelayService::open(EventLoop& loop, RelayConfig config,
                                                          RelayMachine machine) {
-  if (const std::optional<double> cores = cpu_quota()) set_cpu_quota(*cores);
+  set_cpu_quota(cpu_quota());
   FileWatch file_watch(files_to_watch(config.member));
   fleet::Editions stored = load_editions(config.member.data);
   Delivered delivered;
