@@ -144,9 +144,7 @@ int64_t Buyer::room_for(const SentFrame& frame, const Deal& deal, Instant now) c
   // A collision takes a packet from all receivers, and once it is uploaded, each further one is half price.
   const int64_t room = budget_.available_at_pace(hunger, now);
   if (frame.upload_count(deal.asks) == 0) return room;
-  // One that is not overdue leaves a leg for each of the others, which soon may be.
-  const double kept = hunger > 0 ? 0 : leg_bytes() * (static_cast<double>(links_.size()) - 1);
-  const auto paced = std::min(room, static_cast<int64_t>(pace_.available(hunger) - kept));
+  const auto paced = std::min(room, static_cast<int64_t>(pace_.available(hunger)));
   return std::max(paced, budget_.available_for_rescue(0, now)) - left_for_others;
 }
 
