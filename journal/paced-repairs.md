@@ -40,6 +40,19 @@ Saving up a whole failover gave 10, but starved a new stream's receivers of thei
 
 ## What is left
 
+**`jam-dense` is not mended.** The six clean runs above were luck: on the last build, 6 of 20 runs of 12 s broke `rescues_stopped`. Our new test of three seeds failed with them, and is now an expected failure.
+In the one that we traced, the stream could pay for one repair every 1.7 s, and three receivers each need a rescue every 6 or 7 s. A quarter of repairs fail, and what the pace had saved and lent still emptied the window for its last 3 s.
+
+| tried | runs that broke it |
+| --- | --- |
+| repairs that are not overdue leave a leg for each other receiver (commit 3ec38dbd) | 7 of 20 |
+| only overdue repairs | 7 of 15 |
+| that, and no borrowing | 8 of 15 |
+| only overdue repairs with a chance of 75% | 6 of 15 |
+| a chance of 70%, and half the borrowing | 4 of 15 |
+
+So the choice of repairs hardly matters, and income does. The next thing to try is that a stream with three receivers never goes below 0.5 Mbps, which would nearly double what is left for repairs.
+
 On one build, seed 42 of the search with limits broke `rescues_stopped`. A stream of 3.5 s with three receivers earned 19 kB, its path took 12, and their credit held 4.5. The pace was full throughout.
 That is the known issue of brief streams that end before they have earned a rescue, and nothing here mends it.
 

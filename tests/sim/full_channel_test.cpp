@@ -52,16 +52,6 @@ TEST(FullChannel, ThinStreamsSpendWhatTheyEarnOnRepairs) {
   EXPECT_GT(summary["cellular"]["repair_share"].get<double>(), 0.028);
 }
 
-// Each stream has three receivers that lose a quarter of the packets, and earns a repair every second or two.
-TEST(FullChannel, EveryReceiverIsRescuedWhereBeaconsAloneFillIt) {
-  expect_all_to_pass(scenario_from(R"(
-    duration_s = 12
-    video = {built_in = true, adaptive = true, capture_ms = 8, encode_ms = 6, decode_ms = 2.5}
-    direct.delay_ms = [0.3, 0.9]
-    convoys = [{count = 33, channel = 33, beacons = true, start_s = [0, 5], session_s = [6, 16]}])"),
-                     3);
-}
-
 TEST(FullChannel, AnUrgentViewDoesNotWaitInAJam) {
   const auto frames = summary_of(
       "detail = 1", "turns = true",

@@ -318,6 +318,16 @@ TEST(KnownBug, MostSeedsOfThatRoadHaveViewingsWithoutAFrame) {
   known_bug([&] { EXPECT_EQ(without, 0); });
 }
 
+// Each stream has three receivers that lose a quarter of the packets, and earns a repair every second or two.
+TEST(KnownBugOfJams, AReceiverGoesWithoutRescuesWhereBeaconsAloneFillTheChannel) {
+  expect_known_breach(R"(
+    duration_s = 12
+    video = {built_in = true, adaptive = true, capture_ms = 8, encode_ms = 6, decode_ms = 2.5}
+    direct.delay_ms = [0.3, 0.9]
+    convoys = [{count = 33, channel = 33, beacons = true, start_s = [0, 5], session_s = [6, 16]}])",
+                      "failover.rescues_stopped", 20);
+}
+
 TEST(KnownBugOfRoads, AStreamWaitsBesideRoomForAnElderThatCannotBegin) {
   expect_known_breach(R"(
     duration_s = 25
