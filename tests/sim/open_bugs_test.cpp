@@ -195,16 +195,21 @@ TEST(KnownBugOfTheSearch, ALoneFastStreamOnSlotsHasNoRescues) {
   expect_known_breach_in_search(93000003781, "failover.rescues_stopped");
 }
 
+void expect_no_stall(const Scenario& scenario) {
+  const ScratchFolder folder;
+  ASSERT_TRUE(simulate(scenario, {folder / "out", 1}));
+  ASSERT_TRUE(check::judge(folder / "out", 1, [&](const check::Convoy& convoy) {
+    EXPECT_THAT(find_stalls(scenario, convoy), testing::IsEmpty()) << "seed " << scenario.seed;
+  }));
+}
+
 TEST(FoundSeed, AStreamAtTheLeastRateOnSlotsGetsRepairsOnceAllHasHealed) {
   Scenario scenario = random_scenario(77000000686);
-  for (uint64_t other = 1; other <= 12; scenario.seed = other++) {
-    const ScratchFolder folder;
-    ASSERT_TRUE(simulate(scenario, {folder / "out", 1}));
-    ASSERT_TRUE(check::judge(folder / "out", 1, [&](const check::Convoy& convoy) {
-      EXPECT_THAT(find_stalls(scenario, convoy), testing::IsEmpty()) << "seed " << scenario.seed;
-    }));
-  }
+  for (uint64_t other = 1; other <= 12; scenario.seed = other++) expect_no_stall(scenario);
 }
+
+// Its radio reorders, so requests come late, and a few journeys in a row are slow.
+TEST(FoundSeed, ASoundCellThatSeemsPoorStillHasRepairs) { expect_no_stall(random_scenario(83000001386)); }
 
 TEST(ShortStreams, NoneWaitsWhileOnlyOneOtherIsOnTheAir) {
   expect_no_breach_in_search(991000770, "failover.waited_though_channel_had_room");
@@ -256,16 +261,7 @@ TEST(Pauses, TheCheckerDemandsNoFramesOfAViewingWithinOne) {
   expect_no_breach_in_search(857002164, "ledger.video_figures");
 }
 
-TEST(Invitations, ALateOneForAnEndedRunUnseatsNoViewer) {
-  const ScratchFolder folder;
-  const Scenario scenario = random_scenario(857001278);
-  ASSERT_TRUE(simulate(scenario, {folder / "out", 1}));
-  size_t stalls = 0;
-  ASSERT_TRUE(check::judge(folder / "out", 1, [&](const check::Convoy& convoy) {
-    stalls += find_stalls(scenario, convoy).size();
-  }));
-  EXPECT_EQ(stalls, 0);
-}
+TEST(Invitations, ALateOneForAnEndedRunUnseatsNoViewer) { expect_no_stall(random_scenario(857001278)); }
 
 // The lab charges up to twice `decode_ms` for a dense frame.
 TEST(DenseFrames, TheCheckerBlamesNoCarForAFrameThatTheLabDecodedSlowly) {
