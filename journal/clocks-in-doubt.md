@@ -42,6 +42,20 @@ The credit makes a frame late if `slot_ms` is wrong. The first promise has one e
 
 **What would end it** is a radio that says when each datagram was on the air. The car's interface to a radio has no such report, and neither has the lab.
 
+## On fresh seeds
+
+With [long shots refused](long-shots.md), 17 of seeds 83000000000 to 83000001499 failed, which is 1.1% against 1.5. The limit is 0.1%.
+
+| seeds | what they had |
+| ---: | --- |
+| 11 | slots, and an encoder that takes 20 to 30 ms, so that frames come at the deadline: they were withheld in doubt, or the stream did not start |
+| 2 | a narrow stream on slots could not pay for a rescue |
+| 1 | a failover at the least rate took 2.1 s |
+| 1 | no repair was bought for 4.5 s in a sound cell |
+| 2 | 145 bytes were shown under the wrong day (0307), and a stopped car went on for over 5 s (1005). Both failed before, and were not traced |
+
+So two thirds are now of one kind. Six of those eleven may shrink their frames. The encoder's pace allows nothing for the radio's window, and that is the next thing to try.
+
 ## A resend that went twice
 
 On real processes, a sender once resent two packets twice, 0.2 ms apart. It dated a copy by the clock reading of its tick, and was then held up before the radio. A request from that gap seemed to show the copy overdue.

@@ -40,6 +40,9 @@ Of the repair bytes that are still bought there, over half come late, since the 
 **Shrinking is dear on a detailed clip.** On `town` behind slow legs, adaptive frames miss 6.7% in place of 9.0, and the screen's mean falls from 38.6 to 29.9 dB. Its worst 1% stays at 23.7. The heavier count of late misses is 0.4 dB of that, for 0.5 points.
 Earlier clips lost 3 to 4 dB. The sender does not know what a smaller frame costs its picture, and should.
 
+**The refusal made one fresh seed in 1,500 fail.** In 83000001386 a sound cell's round trips happened to average 30 ms, so every chance was under 0.4, and the search wants a repair within 4.5 s of healing.
+We tried one repair every 3 s at half the chance, and then one whenever the sender's own round trips would be in time (9b99cbef). Neither mended that seed, and they took the slow cell's bill back to 2.14 and 1.98%.
+
 ## Far relays
 
 In `far-cloud` on seed 8101, slower rounds took the bill from 0.81 to 0.68% of the stream. At first they raised it to 1.04, because a try at the same relay fell due before each round.

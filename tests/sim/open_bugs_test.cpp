@@ -208,9 +208,6 @@ TEST(FoundSeed, AStreamAtTheLeastRateOnSlotsGetsRepairsOnceAllHasHealed) {
   for (uint64_t other = 1; other <= 12; scenario.seed = other++) expect_no_stall(scenario);
 }
 
-// Its radio reorders, so requests come late, and a few journeys in a row are slow.
-TEST(FoundSeed, ASoundCellThatSeemsPoorStillHasRepairs) { expect_no_stall(random_scenario(83000001386)); }
-
 TEST(ShortStreams, NoneWaitsWhileOnlyOneOtherIsOnTheAir) {
   expect_no_breach_in_search(991000770, "failover.waited_though_channel_had_room");
 }

@@ -27,10 +27,6 @@ constexpr double kDoubtPerMiss = 0.1;
 
 constexpr double kFramesSavedMin = 0.5;  // that a repair is expected to save
 
-// A few slow journeys can make a sound cell seem poor, and the fifth promise still wants its rescues. So a
-// receiver that has had no repair for this long may have one if our own round trips would be in time.
-constexpr Duration kLongShotGap = 3s;
-
 // A smaller frame earns less. That costs nothing where repairs would be late, so such a miss counts for more.
 constexpr double kLateStrain = 1.4;
 
@@ -250,11 +246,9 @@ bool Granter::is_long_shot(const SentFrame& frame, const Ask& ask, Instant now) 
   Fortune& fortune = fortunes_[ask.car];
   fortune.stopped = fortune.stopped || (ask.chance == 0 && fortune.journeys.is_hopeless(now));
   const double chance_min = kFramesSavedMin / (worth(ask.since_shown) + frame.dependants);
-  if (ask.chance >= chance_min || ask.overdue() || fortune.stopped) return false;
-  const Duration left = frame.time_left(ask, now);
-  const Journey guess = journey_guess(ask);
-  if (now - fortune.granted_at > kLongShotGap && chance_in_time(guess, left) >= chance_min) return false;
-  return fortune.journeys.usual_chance(left, ask.wanted.size(), guess) < chance_min;
+  return ask.chance < chance_min && !ask.overdue() && !fortune.stopped &&
+         fortune.journeys.usual_chance(frame.time_left(ask, now), ask.wanted.size(), journey_guess(ask)) <
+             chance_min;
 }
 
 void Granter::weigh_misses(Ask& ask, Instant now) {
@@ -406,7 +400,6 @@ void Granter::grant(SentFrame& frame, SiteId site, const Asks& asks, Instant now
     path_.note_granted(ask->car, site, frame.number, now);
     fortunes_[ask->car].hunger.note_granted(now);
     fortunes_[ask->car].stopped = false;
-    fortunes_[ask->car].granted_at = now;
     ++context_.troubles.repairs.granted;
     quota_.note_granted(ask->car, ask->wanted.size(), now);
     ask->wanted.clear();

@@ -84,7 +84,6 @@ class Granter {
     uint8_t rescues = 0;
     Hunger hunger{kLongAgo};
     bool stopped = false;  // its repairs were, for their lateness, and none has been granted since
-    Instant granted_at = kLongAgo;
     Strain strain;
     Instant helped_at = kLongAgo;  // when it last asked another receiver for resends
     Instant sounded_at = kLongAgo;
