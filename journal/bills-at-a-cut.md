@@ -36,7 +36,7 @@ So a pull ends the shard's cut at the home that pulls. `PULL_KEEPS_THE_CUT` fail
 
 ## What each change gained
 
-GAINS
+[The whole fleet's runs](whole-fleet.md) have the figures.
 
 ## Wrong guesses
 

@@ -192,10 +192,14 @@ class Operator:
         self.keep_bill("after")
 
 
+def operate(options: argparse.Namespace) -> None:
+    Operator(options).run()
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     add = parser.add_argument
-    steps = {"make": make, "seed": seed, "site": run_site, "operate": lambda options: Operator(options).run()}
+    steps = {"make": make, "seed": seed, "site": run_site, "operate": operate}
     add("step", choices=steps)
     add("--programs", type=Path, required=True, help="the folder of sidelink, relay_load and ledger_days")
     add("--fleet", type=Path, required=True)

@@ -17,6 +17,7 @@ from typing import Any
 HOMES = 5
 SHARDS = 256
 Row = dict[str, Any]
+Reading = Callable[[Row], Any]  # a number
 
 
 def print_spread(name: str, values: Iterable[float], digits: int = 2) -> None:
@@ -26,19 +27,19 @@ def print_spread(name: str, values: Iterable[float], digits: int = 2) -> None:
         print(f"| {name} | " + " | ".join(f"{value:,.{digits}f}" for value in picked) + " |")
 
 
-def metric(name: str) -> Callable[[Row], float]:
+def metric(name: str) -> Reading:
     return lambda row: row["metrics"].get(name, 0)
 
 
-def thread(name: str, waits: bool = False) -> Callable[[Row], float]:
+def thread(name: str, waits: bool = False) -> Reading:
     return lambda row: row["threads"].get(name, [0, 0])[waits] / 1000
 
 
-def machine(column: int) -> Callable[[Row], float]:
+def machine(column: int) -> Reading:
     return lambda row: row["machine"][column] / 100
 
 
-RATES: dict[str, Callable[[Row], float]] = {
+RATES: dict[str, Reading] = {
     "repairs a second": metric("repairs_total"),
     "entries saved a second": metric("ledger_entries_saved_total"),
     "sent to other relays, MB/s": lambda row: metric("backhaul_bytes_total")(row) / 1e6,
@@ -68,7 +69,7 @@ def print_rates(samples: dict[int, list[Row]], first: float, last: float) -> Non
     print_spread("most memory, MB", (max(row["memory_kb"] for row in rows) / 1000 for rows in spans), 0)
 
 
-def first_time(rows: list[Row], after: float, holds: Callable[[Row], float]) -> float:
+def first_time(rows: list[Row], after: float, holds: Reading) -> float:
     times = (row["t"] for row in rows if row["t"] >= after and "metrics" in row and holds(row))
     return float(next(times, 999))
 
