@@ -4,6 +4,7 @@ kind: Deployment
 metadata:
   name: console
 spec:
+  strategy: {type: Recreate}
   selector:
     matchLabels: {app: sidelink-console}
   template:
@@ -24,6 +25,21 @@ spec:
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: files, mountPath: /etc/sidelink, readOnly: true}
+            - {name: seen, mountPath: /var/lib/sidelink/archive}  # for stamps-seen
+            - {name: tmp, mountPath: /tmp}  # for large bills
       volumes:
         - name: files
           secret: {secretName: sidelink-console, defaultMode: 0440}
+        - name: seen
+          persistentVolumeClaim: {claimName: console}
+        - name: tmp
+          emptyDir: {}
+---
+apiVersion: v1
+kind: PersistentVolumeClaim
+metadata:
+  name: console
+spec:
+  accessModes: [ReadWriteOnce]
+  resources:
+    requests: {storage: 1Gi}

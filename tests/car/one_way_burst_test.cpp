@@ -20,6 +20,22 @@ TEST_F(OneWayBurst, LosesFewOfAViewersDeposits) {
   EXPECT_GE(deposits, 40);
 }
 
+TEST_F(Recovery, ASenderDepositsFortyTimesASecondInABurst) {
+  begin();
+  for (const uint16_t site : {0, 1}) trip->stop_relay(SiteId(site));
+  trip->hears = [&](CarId, const Datagram&) { return trip->entropy.next() % 100 >= 86; };
+  trip->run(2s);
+  size_t deposits = 0;
+  trip->hears = [&](CarId listener, const Datagram& datagram) {
+    const bool is_a_plea = datagram.bytes.size() < sizeof(wire::Signature);
+    if (Street::car_at(datagram.from) == kSender && listener == kFar && datagram.kind() == Kind::kDeposit)
+      deposits += is_a_plea ? 0 : 1;
+    return trip->entropy.next() % 100 >= 86;
+  };
+  trip->run(2s);
+  EXPECT_GE(deposits, 79);
+}
+
 TEST_F(OneWayBurst, IsNotAssumedOfAViewerThatIsHeardWell) {
   begin();
   for (const uint16_t site : {0, 1}) trip->stop_relay(SiteId(site));
