@@ -3,6 +3,7 @@
 #include <absl/strings/strip.h>
 
 #include "ledger/query/aside.h"
+#include "ledger/query/read.h"
 #include "node/io/clock.h"
 
 namespace sidelink::cli {
@@ -42,24 +43,29 @@ Result<> Verdict::vouched() const {
 
 // Disks may go or return during the reading, so the stamps must be there both before and after it.
 Result<Verdict> judge(const Witnesses& witnesses, const Layout& layout, const AskSite& ask, Filter filter,
-                      Purpose purpose, const Reading& read, size_t threads) {
+                      Purpose purpose, const Reading& read, size_t threads, LastBallots* steps) {
   filter.due_is_stated |= purpose != Purpose::kBill;
   Witness witness(witnesses, layout, filter);
   Verdict verdict;
   const auto look = [&](bool stamps) {
-    return (stamps ? witness.look_to_stamp(ask) : witness.look(ask)).map([&] {
-      verdict.witnessed = witness.warning();
-      verdict.unrecorded = witness.unrecorded_warning();
-      verdict.unrecorded_losses = witness.unrecorded_losses();
-    });
+    return (stamps ? witness.look_to_stamp(steps != nullptr ? steps->next_step() : ask) : witness.look(ask))
+        .map([&] {
+          verdict.witnessed = witness.warning();
+          verdict.unrecorded = witness.unrecorded_warning();
+          verdict.unrecorded_losses = witness.unrecorded_losses();
+        });
   };
   // These only have to come before the reading, as the first part of read_with_doubts() does.
   Aside<Result<>> archived(layout.asks_at_once,
                            [&] { return witnesses.check_archives(layout, filter, ask); });
   Aside<Result<>> first_look(layout.asks_at_once, [&] { return read ? look(false) : Result<>(); });
+  Aside<bool> ballots(layout.asks_at_once && steps != nullptr, [&] {
+    return steps != nullptr && read_closed_days(layout, shard_of(filter.car.value()), steps->next_step());
+  });
   std::optional<Aside<Result<>>> stamping;  // it goes on while the doubts are read
   const auto read_between_looks = [&] {
     verdict.archived = archived.get();
+    ballots.get();
     Result<> done = first_look.get().and_then([&] { return read ? read(verdict) : Result<>(); });
     // A loss that was seen is remembered even if it has stopped the reading.
     if (!done && verdict.witnessed.empty()) return done;
@@ -73,6 +79,18 @@ Result<Verdict> judge(const Witnesses& witnesses, const Layout& layout, const As
   verdict.recorded = std::move(*doubts);
   verdict.stamped = witness.stamped();
   return verdict;
+}
+
+Result<Verdict> judge_bill(const Witnesses& witnesses, const Layout& layout, const AskSite& ask,
+                           const Filter& filter, const std::function<Result<>(const AskSite&)>& read,
+                           size_t threads) {
+  const AskSite at_a_cut = filter.car ? ask : as_of_now(ask);
+  LastBallots steps(ask);
+  const auto reading = [&](const Verdict& before) {
+    return before.archived.and_then([&] { return read(filter.car ? steps.next_step() : at_a_cut); });
+  };
+  return judge(witnesses, layout, at_a_cut, filter, Purpose::kBill, reading, threads,
+               filter.car ? &steps : nullptr);
 }
 
 }  // namespace sidelink::cli

@@ -97,8 +97,16 @@ Result<Witness::Looks> Witness::look(File& file, const AskSite& ask, bool for_a_
         filter_, kShardThreads, [&](Shard shard) { return file.seen->look(layout_, shard, ask, have_days); },
         [&](StampsSeen::Look& look) { looks.push_back(std::move(look)); });
   };
-  if (!for_a_stamp) look_elsewhere();
-  Result<> looked = look_at_all(look_elsewhere);
+  // Without a stamp to make, most looks need not read the days.
+  const auto look_where_needed = [&] {
+    look_elsewhere();
+    bool needed = false;
+    const auto glance = [&](Shard shard) { return file.seen->is_worth_a_look(layout_, shard, ask); };
+    return gather_shards(filter_, kShardThreads, glance, [&](bool worth) { needed |= worth; }).and_then([&] {
+      return needed ? look_at_all({}) : Result<>();
+    });
+  };
+  Result<> looked = for_a_stamp ? look_at_all(look_elsewhere) : look_where_needed();
   if (looked && ((lost_elsewhere && lost_elsewhere->get()) ||
                  std::ranges::any_of(looks, &StampsSeen::Look::unnoticed))) {
     file.seen->doubt_every_shard();

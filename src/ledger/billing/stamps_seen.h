@@ -54,6 +54,8 @@ class StampsSeen {
   // `have_days` is called once the shard's statements have been read.
   Result<Look> look(const Layout& layout, Shard shard, const AskSite& ask,
                     const std::function<void()>& have_days = {}) const;
+  // If not, a look would show no loss. It asks one question at most, where a look asks two in turn.
+  Result<bool> is_worth_a_look(const Layout& layout, Shard shard, const AskSite& ask) const;
   // Whether a look at any other shard that answers would be `unnoticed`. One car's bill must ask this.
   bool shows_a_loss_elsewhere(const Layout& layout, Shard shard, const AskSite& ask, size_t threads) const;
   void doubt_every_shard();  // in all later looks, until each is stamped again

@@ -112,12 +112,14 @@ struct Question {
   std::vector<RowKey> car_days;  // if any, only these branches, ascending
   std::vector<Row> rows;         // for kWrite: the home merges and syncs them before it answers
   bool live_apart = false;       // for kDigests and kLines: see live_legs.h
-  bool last_resort = false;      // the asker's own: see kPassedOver
+  bool last_resort = false;      // see kPassedOver
   EpochNumber epoch = kFirstEpoch;
   // The asker's own: its city file may have ended that epoch at any time since then. A home is believed only
   // if it has that file too, or has been running for all of that time.
   std::optional<WallTime> outgrown{};
-  Extent extent{};  // for kGet and kPut; see transfer.h
+  Cut cut{};           // with `live_apart`, the home may leave out what was sent after it
+  bool uncut = false;  // the asker's own: see as_of_now()
+  Extent extent{};     // for kGet and kPut; see transfer.h
   std::shared_ptr<const Bytes> content{};
 
   bool writes() const { return want == Want::kWrite || want == Want::kPut; }
@@ -151,6 +153,9 @@ struct Answer {
 // Puts a question to a site. An error says why there is no answer: down, cut off, or still catching up.
 using AskSite = std::function<Result<Answer>(SiteId, const Question&)>;
 
+// For one bill of many cars. Its questions name a new cut, unless they are `uncut`.
+AskSite as_of_now(AskSite ask);
+
 // Reads a store. The caller vouches that it has caught up.
 Result<Answer> answer_from(const RowSource& store, const Question& question);
 Result<Answer> answer_or_save(Store& store, const Question& question);  // the same, for writes too
@@ -164,8 +169,8 @@ inline const Layout& lone_layout() {
 // A home gives this error for the moment in which its shard is between two epochs.
 inline constexpr std::string_view kMoving = "the shard is moving to other homes";
 
-// With this error an AskSite puts a site off. If the other homes make no majority, the site is asked again
-// with `last_resort` set.
+// With this error an AskSite, or a home that lags, puts a site off. If the other homes make no majority, the
+// site is asked again with `last_resort` set.
 inline constexpr std::string_view kPassedOver = "it was not asked, because it had failed before";
 
 // Everything acknowledged before the call, exactly once, in order of (car, day, stream, site). A majority

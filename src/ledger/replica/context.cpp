@@ -320,6 +320,14 @@ void Context::submit(StoreJob job, Continuation next) {
   store_.submit(std::move(job), now);
 }
 
+void Context::note_cut(Cut heard) {
+  constexpr size_t kCutsKept = 64;
+  if (heard == Cut{} || heard == cuts_.back() || std::ranges::count(cuts_, heard) > 0) return;
+  if (cuts_.size() == kCutsKept) cuts_.pop_front();
+  cuts_.push_back(heard);
+  cut_began_ = now;
+}
+
 void Context::send_errand(Errand errand, std::function<void()> next) {
   errand.id = ++errands_sent_;
   errands_[errand.id] = std::move(next);

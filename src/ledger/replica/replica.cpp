@@ -134,7 +134,9 @@ void Replica::handle(SiteId from, Message message) {
   } else if (message.layout != context_.layout.fingerprint()) {
     ++context_.counters.messages_foreign;
   } else if (auto* write = std::get_if<Write>(&body)) {
-    on_write(from, std::move(*write), std::move(message.epochs));
+    on_write({from, message.incarnation}, *write, std::move(message.epochs));
+  } else if (const auto* unread = std::get_if<Unread>(&body)) {
+    acceptor_.on_unread(from, unread->id);
   } else if (auto* ballot = std::get_if<Vote>(&body)) {
     acceptor_.on_vote(from, message.incarnation, std::move(*ballot));
   } else if (auto* reply = std::get_if<ListReply>(&body)) {
@@ -220,15 +222,22 @@ bool Replica::in_our_epoch(SiteId from, const Message& message, Shard shard) {
 ShardSet Replica::voting() const { return context_.serving() | context_.unsealed(recovery_.voting_early()); }
 
 // A home that is still catching up stores the write too, and only keeps its vote back.
-void Replica::on_write(SiteId from, Write write, EpochNumbers epochs) {
+void Replica::on_write(SiteIncarnation sender, const Write& packed, EpochNumbers epochs) {
+  const SiteId from = sender.site;
+  std::optional<UnpackedWrite> write =
+      unpackers_[from].unpack(packed.packed, sender.incarnation, context_.now);
+  if (!write) return void(++context_.counters.messages_malformed);
+  context_.note_cut(write->cut);
+  if (!write->whole) context_.send(from, Unread{packed.id});
   if (context_.disk_behind()) {
     ++context_.counters.writes_shed;
+    for (const Row& row : write->rows) shed_.set(row.key.shard());
     return;
   }
   saved_since_record_ = true;
   ShardSet shards;
-  for (const Row& row : write.rows) shards.set(row.key.shard());
-  auto when_saved = [this, from, id = write.id, shards, epochs = std::move(epochs),
+  for (const Row& row : write->rows) shards[row.key.shard()] = write->whole;
+  auto when_saved = [this, from, id = packed.id, shards, epochs = std::move(epochs),
                      layout = context_.layout.fingerprint()](const StoreOutcome& outcome) {
     if (!outcome.ok || layout != context_.layout.fingerprint()) return;
     ShardSet ahead;
@@ -239,14 +248,16 @@ void Replica::on_write(SiteId from, Write write, EpochNumbers epochs) {
       behind[shard] = number_in(epochs, shard) < context_.layout.epoch(shard).number;
     }
     const ShardSet taken = shards & ~ahead & ~behind & voting();
-    taken == shards ? gather_vote(from, id, shards) : send_vote(from, {{id}, taken});
+    taken.any() && taken == shards ? gather_vote(from, id, shards) : send_vote(from, {{id}, taken});
     if (from == context_.self) return;
     roster_.tell(from, behind);
     for (const auto& [shard, promise] : context_.record.promises) {
       if (shards[shard]) turned_away_.emplace(shard, from);
     }
   };
-  context_.submit({.kind = StoreJob::Kind::kSave, .rows = std::move(write.rows)}, std::move(when_saved));
+  const Cut after = write->cut == context_.cut() ? write->cut : Cut{};
+  context_.submit({.kind = StoreJob::Kind::kSave, .rows = std::move(write->rows), .after = after},
+                  std::move(when_saved));
 }
 
 // A vote's lives take as much room as a dozen entries, so the writes of one sync share them.
@@ -328,6 +339,10 @@ void Replica::tick(Instant now) {
   note_lives();
   publish();  // queries must obey a seal before the disk has it
   collect_outcomes();
+  if (const Cut asked = cut_asked_.exchange({}); asked != Cut{}) {
+    context_.note_cut(asked);
+    context_.cut_asked = now;
+  }
   acceptor_.tick();
   for (; !context_.loopback.empty(); context_.loopback.pop_front())
     handle(context_.self, std::move(context_.loopback.front()));
@@ -353,7 +368,9 @@ void Replica::review() {
   mover_.review();
   carrier_.review();
   replace_file_if_safe();
+  for (auto& [site, unpacker] : unpackers_) unpacker.forget_old(context_.now);
   roster_.note_silences();
+  recovery_.note_missed(roster_.left_out() | std::exchange(shed_, {}));
   roster_.watch_those_without_shards();
   revived_elsewhere_ = roster_.revived_elsewhere();
   context_.copied &= !context_.ready();
@@ -412,9 +429,9 @@ void Replica::remember() {
 void Replica::publish() {
   const auto now =
       std::tuple(context_.layout_changes, context_.founded(), context_.generation(), context_.caught_up,
-                 context_.serving() & ~revived_elsewhere_, context_.held_back);
+                 context_.serving() & ~revived_elsewhere_, context_.held_back, recovery_.lagging());
   auto published = std::tie(standing_.layout_changes, standing_.founded, standing_.generation,
-                            standing_.caught_up, standing_.serving, standing_.held_back);
+                            standing_.caught_up, standing_.serving, standing_.held_back, standing_.lagging);
   if (published == now) return;
   const std::scoped_lock lock(standing_mutex_);
   if (standing_.layout_changes != context_.layout_changes) standing_.layout = context_.layout;
@@ -439,10 +456,14 @@ Result<Answer> Replica::vouch(const Question& question) const {
   if (standing_.held_back[question.shard])
     return fail("it has yet to hear whether the new sites have the shard already");
   if (!standing_.serving[question.shard]) return fail("{}", kMoving);
+  // Its answer would be true, but every car's day would differ from the other homes'.
+  if (standing_.lagging[question.shard] && question.live_apart && !question.last_resort)
+    return fail("{}", kPassedOver);
   return Answer{.lives = lives_of(epoch.homes, standing_.lives)};
 }
 
 Result<Answer> Replica::answer(const Question& question) const {
+  if (question.cut != Cut{}) cut_asked_ = question.cut;
   if (question.is_for_any_site())
     return store_.timely().and_then([&] { return answer_from(store_, question); });
   Result<Answer> before = vouch(question);
