@@ -75,7 +75,10 @@ void add_rests(std::vector<Answer::CarDay>& car_days, std::span<const Summary> r
 
 }  // namespace
 
-Result<Answer> answer_from(const RowSource& store, const Question& question) {
+Result<Answer> answer_from(const RowSource& all, const Question& question) {
+  const std::unique_ptr<RowSource> earlier =
+      question.live_apart && question.cut != Cut{} ? all.before(question.cut) : nullptr;
+  const RowSource& store = earlier ? *earlier : all;
   if (question.is_about_files()) return show_files(store, question);
   if (question.want == Question::Want::kStated) return answer_from_files(store, question);
   if (question.want == Question::Want::kLegs) return show_legs(store, question);

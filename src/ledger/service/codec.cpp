@@ -64,6 +64,7 @@ std::string encode(const Question& question) {
   out.put(question.shard);
   out.put(question.want);
   out.put_varint(question.epoch);
+  out.put_varint(raw(question.cut));
   put_day(out, question.filter.day_first);
   put_day(out, question.filter.day_last);
   put_optional(out, question.filter.car);
@@ -75,7 +76,8 @@ std::string encode(const Question& question) {
   out.put(question.filter.car_first);
   out.put(question.filter.car_last);
   const Grouping& by = question.grouping;
-  for (const bool field : {by.car, by.stream, by.site, by.day, by.month, question.live_apart})
+  for (const bool field :
+       {by.car, by.stream, by.site, by.day, by.month, question.live_apart, question.last_resort})
     out.put(static_cast<uint8_t>(field));
   if (question.is_about_files()) put_file_part(out, question);
   if (question.want == Question::Want::kWrite) put_rows(out, question.rows);
@@ -88,6 +90,7 @@ Result<Question> decode_question(std::string_view body) {
   Question question{.layout = in.get<uint64_t>(), .shard = in.get<Shard>()};
   question.want = in.get<Question::Want>();
   question.epoch = static_cast<EpochNumber>(in.get_varint());
+  question.cut = Cut{in.get_varint()};
   question.filter = {get_day(in),
                      get_day(in),
                      get_optional<CarId>(in),
@@ -99,7 +102,8 @@ Result<Question> decode_question(std::string_view body) {
   question.filter.car_first = in.get<CarId>();
   question.filter.car_last = in.get<CarId>();
   Grouping& by = question.grouping;
-  for (bool* field : {&by.car, &by.stream, &by.site, &by.day, &by.month, &question.live_apart})
+  for (bool* field :
+       {&by.car, &by.stream, &by.site, &by.day, &by.month, &question.live_apart, &question.last_resort})
     *field = in.get<uint8_t>() != 0;
   if (question.is_about_files()) get_file_part(in, question);
   if (question.want == Question::Want::kWrite) question.rows = get_rows(in);
