@@ -65,6 +65,8 @@ Bytes are all TCP on the link, with headers. The seeded days lack the first hour
 One of 30 relays has 43 shards, so at 400,000 cars it would vote after about 47 s (calculated). The two slow rates are of errands with 2 and 4 MB each, and that with 32 MB each passed one connection. At 548 days an errand has 200 MB or more,
 which was not run. Nor was a close of all 256 shards at 400,000 cars. It sends 5.5 GB over the operator's link (calculated), which alone takes 44 s at 1 Gbit/s, so it **probably misses** its limit there.
 
+The first column was run again later with two closed days and one open one: 3.2 s, **8.2 MB/s** for 32 MB, 1.29, **4.0**, 32 s, and 0 of 26. So a small history takes about 4 s whatever its size, which points to round trips.
+
 A whole fleet of three relays was emptied and restored from SeaweedFS through rclone, and all 39,445 lines of its bill were the same.
 
 **The upload misses its limit.** Each backup holds its open days as an ordinary ledger file, which takes three times the room of a packed day, and rclone sends whole files. The mend is to store those as `pack_legs` too, which would give about 2.1.
