@@ -1,4 +1,5 @@
 #include "media/blocks/decoder.h"
+#include "media/blocks/trials.h"
 
 namespace sidelink::media::blocks {
 namespace {
@@ -39,10 +40,10 @@ Result<> Decoder::decode(ByteView tile, PictureSize size, const Basis& basis) {
       if (reader.overran()) return fail("a tile is cut short");
       if (is_intra(block.mode)) {
         const Borders borders = canvas_.borders(place);
-        kernels.extend_brightness(borders, block.mode, pixels.data());
+        predict(canvas_, basis, place, canvas_.surroundings(basis, place), borders, block, pixels);
         kernels.extend_colour(borders, block.mode, &pixels[kColourFirst]);
       } else {
-        basis.image.move_brightness(kernels, place, block.motion, block.smooth, pixels);
+        predict(canvas_, basis, place, canvas_.surroundings(basis, place), {}, block, pixels);
         basis.image.move_colour(kernels, place, block.motion, pixels);
       }
       if (block.coded != 0) canvas_.add_residual(block, levels, pixels);

@@ -59,7 +59,7 @@ void Guard::add_levels(const Pixels& source, Place place, const Surroundings& ar
     quantisers_[finer]->quantise(aim, trial, around, residual);
     if (trial.block.coded != 0) canvas_.add_residual(trial.block, residual.levels, trial.pixels);
   };
-  if (!guards_ || !guarded) return quantise(source);
+  if (!guards_ || !guarded || K(NOGUARD,0)) return quantise(source);
 
   const Kernels& kernels = canvas_.kernels();
   const ErrorPlanes brightness{planes_[0].turn_to(place), nullptr, planes_[0].stride()};
@@ -75,6 +75,7 @@ void Guard::add_levels(const Pixels& source, Place place, const Surroundings& ar
     const bool faint = faintest > kBrightness.sum_max(round);
     const bool pale = palest > kColours.sum_max(round);
     if ((!faint && !pale) || finer == kFinerMax) return;
+    g_stat[20 + (round > 0)] += 1; g_stat[22] += round == 0 && pale; //STAT
     if (round == 0) aim = source;
     if (round < kStressesMax) {
       if (faint) kBrightness.stress(sums, faintest, aim);

@@ -60,7 +60,7 @@ const Model& learnt_model() {
   static const Model model = [] {
     Chances chances;
     std::ranges::transform(kLearnt, chances.begin(),
-                           [](int each) { return static_cast<Chance>(256 * each + 128); });
+                           [](int each) { return static_cast<Chance>(256 * (each ? each : 128) + 128); });
     return std::bit_cast<Model>(chances);
   }();
   return model;

@@ -40,6 +40,7 @@ struct Model {
   Chance split[2][3];
   Chance quarter[4][4];
   LevelChances levels[2][kKinds];  // when predicted from the reference, and when not
+  Chance variant[2][3][4], slanted[3], angle[3][32];
 };
 
 using Chances = std::array<Chance, sizeof(Model) / sizeof(Chance)>;

@@ -61,7 +61,7 @@ Rounding rounding_at(float step) {
 Quantiser::Quantiser(Canvas& canvas, const Effort& effort, int finer)
     : canvas_(canvas),
       finer_(static_cast<uint8_t>(finer)),
-      bit_price_(kBitPrice * squared_step(canvas, finer, kWhole)),
+      bit_price_(K(PRICE,0.12) * squared_step(canvas, finer, kWhole)),
       detail_min_(kDetailBitsMin * effort.thrift * bit_price_),
       tint_min_(std::min(kColourBitsMin * bit_price_, kColourErrorSure)) {
   for (const Kind kind : {kWhole, kQuarter, kColour}) {

@@ -62,6 +62,7 @@ struct Surroundings {
   const Macroblock& above;
   bool key = false;
   Candidates candidates;
+  int third = 0;
 };
 
 template <typename Coder>
@@ -79,6 +80,10 @@ void code_prediction(Coder& coder, Model& model, const Surroundings& around, Mac
   if (around.key ||
       coder.branch(model.intra[is_intra(left.mode) + is_intra(above.mode)], is_intra(block.mode))) {
     constexpr int kFirst = static_cast<int>(Mode::kSloped);
+    if (K(SLANT,0) && coder.code(model.slanted[(is_intra(left.mode) && left.variant) + (is_intra(above.mode) && above.variant)], block.variant)) {
+      block.mode = Mode::kSloped;
+      block.variant = 1 + code_tree(coder, model.angle[around.third], K(ABITS,5), block.variant - 1);
+    } else
     block.mode = static_cast<Mode>(
         kFirst + code_tree(coder, model.intra_mode, 2, static_cast<int>(block.mode) - kFirst));
     block.motion = candidates.motions[0];
@@ -98,6 +103,7 @@ void code_prediction(Coder& coder, Model& model, const Surroundings& around, Mac
   block.motion = moved ? code_move(coder, model, around, candidates.motions[index], block.motion)
                        : candidates.motions[index];
   block.smooth = coder.code(model.smooth[moved][left.smooth + above.smooth], block.smooth);
+  block.variant = code_count(coder, model.variant[moved][(!is_intra(left.mode) && left.variant) + (!is_intra(above.mode) && above.variant)], K(NV,0), block.variant);
 }
 
 constexpr int activity_of(const Macroblock& block) { return (block.coded != 0) + (block.busy > 0); }
