@@ -38,7 +38,7 @@ void Canvas::begin_row(int step) {
         level_step(step * (header_.key ? kKeyColourStepEighths : kColourStepEighths) / 8, finer)};
 }
 
-Corner<uint8_t> Canvas::corner_of(Place place) const {
+inline Corner<uint8_t> Canvas::corner_of(Place place) const {
   const ptrdiff_t colour = kHalf * (place.row * (first_.stride >> 1) + place.column);
   return {first_.brightness + kSide * (place.row * first_.stride + place.column), first_.blue + colour,
           first_.red + colour, first_.stride};

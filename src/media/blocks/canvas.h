@@ -25,7 +25,7 @@ class Canvas {
   // These need the macroblocks above and to the left.
   Surroundings surroundings(const Basis& basis, Place place) const {
     return {grid_.left_of(place), grid_.above(place), header_.key,
-            header_.key ? Candidates{} : Candidates(basis, grid_, place), 3 * place.column / grid_.columns()};
+            header_.key ? Candidates{} : Candidates(basis, grid_, place), header_.key ? Macroblock{} : basis.earlier[place.row * grid_.columns() + place.column]};
   }
   Borders borders(Place place) const;
 
@@ -40,8 +40,8 @@ class Canvas {
   // The window has the tile's size.
   void copy_to(Picture& picture, Window window) const { paste(picture_, window, picture); }
 
-  Corner<uint8_t> corner_of(Place place) const;
  private:
+  Corner<uint8_t> corner_of(Place place) const;
   template <bool kAbove>
   void filter_edges(Place place);
 

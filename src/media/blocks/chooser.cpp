@@ -3,7 +3,6 @@
 #include <cmath>
 
 #include "media/blocks/meter.h"
-#include "media/blocks/trials.h"
 #include "media/blocks/motion_search.h"
 
 namespace sidelink::media::blocks {
@@ -44,23 +43,26 @@ Chooser::Chooser(Canvas& canvas, const Image& image, const Basis& basis, const E
       quantiser_(quantiser),
       bit_price_(quantiser.bit_price()) {}
 
-[[gnu::flatten]] bool Chooser::attempt(Mode mode, int candidate, Motion motion, bool smooth, int variant) {
+[[gnu::flatten]] bool Chooser::attempt(Mode mode, int candidate, Motion motion, bool smooth) {
   Trial& trial = *spare_;
   Macroblock block{
-      .motion = motion, .mode = mode, .candidate = static_cast<uint8_t>(candidate), .smooth = smooth, .variant = uint8_t(variant)};
+      .motion = motion, .mode = mode, .candidate = static_cast<uint8_t>(candidate), .smooth = smooth};
   Meter meter;
   code_prediction(meter, canvas_.model(), *around_, block);
   trial.block = block;
   trial.mode_cost = meter.bits * bit_price_;
   if (trial.mode_cost >= best_->rough_cost) return false;
-  predict(canvas_, basis_, place_, *around_, borders_, block, trial.pixels);
+  if (is_intra(mode))
+    kernels_.extend_brightness(borders_, mode, trial.pixels.data());
+  else
+    basis_.image.move_brightness(kernels_, place_, motion, smooth, trial.pixels);
   const Error error = kernels_.brightness_error(source_->data(), trial.pixels.data());
   trial.error = error.squares;
   trial.saving.reset();
   const auto sum = static_cast<float>(error.sum);
   trial.rough_cost = trial.mode_cost + static_cast<float>(error.squares) -
                      std::max(0.0F, sum * sum / kColourFirst - kMeanBits * bit_price_);
-  const bool doubtful = trial.rough_cost < std::max(K(DOUBT,0), effort_.doubt) * best_->rough_cost && best_->rough_cost < kHopeless;
+  const bool doubtful = trial.rough_cost < effort_.doubt * best_->rough_cost && best_->rough_cost < kHopeless;
   if (doubtful ? quantiser_.estimate(*source_, trial) >= quantiser_.estimate(*source_, *best_)
                : trial.rough_cost >= best_->rough_cost)
     return false;
@@ -136,7 +138,6 @@ void Chooser::try_intra() {
   attempt(Mode::kSloped);
   if (best_->rough_cost < effort_.intra_hope * aside_->rough_cost)
     for (const Mode mode : {Mode::kFlat, Mode::kVertical, Mode::kHorizontal}) attempt(mode);
-  if (K(SLANT,0)) for (int a = 1; a <= 1 << int(K(ABITS,5)); ++a) attempt(Mode::kSloped, 0, {}, false, a);
   if (best_->rough_cost < aside_->rough_cost) return;
   if (best_->rough_cost > kIntraDoubt * aside_->rough_cost ||
       quantiser_.estimate(*source_, *best_) >= quantiser_.estimate(*source_, *aside_))
@@ -148,8 +149,7 @@ Trial& Chooser::choose(const Pixels& source, Place place, const Surroundings& ar
   place_ = place;
   around_ = &around;
   best_->rough_cost = kHopeless;
-  if (!around.key) { choose_motion(); const Macroblock b = best_->block;
-    for (int v = 1; v <= K(NV,0); ++v) attempt(b.mode, b.candidate, b.motion, b.smooth, v); }
+  if (!around.key) choose_motion();
   const bool likely =
       is_intra(around.left.mode) || is_intra(around.above.mode) || (place.column + place.row) % 2 == 0;
   if (costs_over(likely ? kIntraBitsMin : kLoneIntraBitsMin)) try_intra();

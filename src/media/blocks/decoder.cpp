@@ -1,18 +1,7 @@
 #include "media/blocks/decoder.h"
-#include "media/blocks/trials.h"
 
 namespace sidelink::media::blocks {
 namespace {
-
-void read_macroblock(RangeReader& reader, Model& model, const Surroundings& around, Macroblock& block,
-                     Ends& ends, Levels& levels) {
-  code_prediction(reader, model, around, block);
-  code_pattern(reader, model, around, block);
-  if (block.coded != 0) {
-    clear(&levels, sizeof levels);
-    code_levels(reader, model, around, block, ends, levels);
-  }
-}
 
 }  // namespace
 
@@ -36,17 +25,24 @@ Result<> Decoder::decode(ByteView tile, PictureSize size, const Basis& basis) {
     for (place.column = 0; place.column < grid.columns(); ++place.column) {
       if (!header.key) basis.image.prefetch({place.column, place.row + 2});
       Macroblock block;
-      read_macroblock(reader, canvas_.model(), canvas_.surroundings(basis, place), block, ends, levels);
-      if (reader.overran()) return fail("a tile is cut short");
+      Surroundings around = canvas_.surroundings(basis, place);
+      code_prediction(reader, canvas_.model(), around, block);
       if (is_intra(block.mode)) {
         const Borders borders = canvas_.borders(place);
-        predict(canvas_, basis, place, canvas_.surroundings(basis, place), borders, block, pixels);
+        kernels.extend_brightness(borders, block.mode, pixels.data());
         kernels.extend_colour(borders, block.mode, &pixels[kColourFirst]);
       } else {
-        predict(canvas_, basis, place, canvas_.surroundings(basis, place), {}, block, pixels);
+        basis.image.move_brightness(kernels, place, block.motion, block.smooth, pixels);
         basis.image.move_colour(kernels, place, block.motion, pixels);
       }
-      if (block.coded != 0) canvas_.add_residual(block, levels, pixels);
+      around.feel(pixels, canvas_.step());
+      code_pattern(reader, canvas_.model(), around, block);
+      if (block.coded != 0) {
+        clear(&levels, sizeof levels);
+        code_levels(reader, canvas_.model(), around, block, ends, levels);
+        canvas_.add_residual(block, levels, pixels);
+      }
+      if (reader.overran()) return fail("a tile is cut short");
       canvas_.put(place, block, pixels);
     }
   }
