@@ -12,7 +12,6 @@ namespace sidelink::media::blocks {
 struct Basis {
   Image image;  // of nothing for a key frame
   Model model = learnt_model();
-  std::vector<Macroblock> earlier;
   std::vector<Motion> motions;  // what the reference's own suggest for each macroblock, in reading order
 };
 
@@ -58,7 +57,6 @@ class Legacy {
     Motion motion;   // in the picture's own pixels
     int corner = 0;  // the first cell of its tile
     int age = 1;
-    Macroblock block;
   };
 
   struct Kept {

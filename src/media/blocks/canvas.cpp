@@ -1,5 +1,6 @@
 #include "media/blocks/canvas.h"
 
+#include <cmath>
 #include <utility>
 
 namespace sidelink::media::blocks {
@@ -68,7 +69,10 @@ void Canvas::add_residual(const Macroblock& block, const Levels& levels, Pixels&
   if (!block.split && (block.coded & 1) != 0)
     kernels_->add_whole(levels.data(), step_of(block.finer, false), pixels.data());
   for (int index = block.split ? 0 : kBlue; index < kBlocks; index += 2)
-    if ((block.coded >> index & 3) != 0)
+    if (K(JC,0) && index == kBlue && block.coded >> kBlue) { Pixels e{}; const float c = std::cos(K(JC,0)), s = std::sin(K(JC,0));
+      kernels_->add_pair(&levels[256], 4 * step_of(block.finer, true), &e[256]);
+      for (int i = 0; i < 64; ++i) { int p = 256 + i / 8 * 16 + i % 8; pixels[p] += std::lround((c * e[p] + s * e[p + 8]) / 4); pixels[p + 8] += std::lround((c * e[p + 8] - s * e[p]) / 4); }
+    } else if ((block.coded >> index & 3) != 0)
       kernels_->add_pair(&levels[first_sample_of(index)], step_of(block.finer, index == kBlue),
                          &pixels[first_sample_of(index)]);
 }
@@ -116,6 +120,24 @@ void Canvas::filter() {
   for (int row = 0; row < grid_.rows(); ++row) {
     for (int column = 0; column < grid_.columns(); ++column) filter_edges<false>({column, row});
     for (int column = 0; column < grid_.columns(); ++column) filter_edges<true>({column, row});
+  }
+  if (!K(DR,0)) return;
+  const Picture old = picture_;
+  const int W = 16 * grid_.columns(), H = 16 * grid_.rows();
+  for (int y = 0; y < H; ++y) for (int x = 0; x < W; ++x) {
+    const Macroblock& b = grid_.at({x / 16, y / 16});
+    if (!K(DALL,0) && !(b.coded >> (y / 8 % 2 * 2 + x / 8 % 2) & 1)) continue;
+    if (K(DSPLIT,0) && !b.split) continue;
+    const float t = K(DT,0.1) * std::min(row_steps_[y / 16], 90) + 1;
+    auto at = [&](int i, int j) { return int(old.row(0, std::clamp(y + j, 0, H - 1))[std::clamp(x + i, 0, W - 1)]); };
+    const int c = at(0, 0);
+    auto f = [&](int d) { float a = std::abs(d); return std::copysign(std::min(a, std::max(0.f, t - a * K(DD,0.25))), d); };
+    float s = 0;
+    if (K(DR,0) == 1) s = f(at(1,0)-c) + f(at(-1,0)-c) + f(at(0,1)-c) + f(at(0,-1)-c);
+    if (K(DR,0) == 2) s = f(at(1,0)+at(-1,0)-2*c) + f(at(0,1)+at(0,-1)-2*c);
+    if (K(DR,0) == 3) s = (f(at(1,0)-c) + f(at(-1,0)-c) + f(at(0,1)-c) + f(at(0,-1)-c) + f(at(2,0)-c) + f(at(-2,0)-c) + f(at(0,2)-c) + f(at(0,-2)-c)) * .6;
+    if (K(DR,0) == 4) s = f(at(1,0)+at(-1,0)-2*c) + f(at(0,1)+at(0,-1)-2*c) + .5 * (f(at(1,1)+at(-1,-1)-2*c) + f(at(-1,1)+at(1,-1)-2*c) + f(at(2,0)+at(-2,0)-2*c) + f(at(0,2)+at(0,-2)-2*c));
+    picture_.row(0, y)[x] = std::clamp<int>(c + std::lround(s * K(DW,0.13)), 0, 255);
   }
 }
 

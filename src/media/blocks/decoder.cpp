@@ -3,6 +3,16 @@
 namespace sidelink::media::blocks {
 namespace {
 
+void read_macroblock(RangeReader& reader, Model& model, const Surroundings& around, Macroblock& block,
+                     Ends& ends, Levels& levels) {
+  code_prediction(reader, model, around, block);
+  code_pattern(reader, model, around, block);
+  if (block.coded != 0) {
+    clear(&levels, sizeof levels);
+    code_levels(reader, model, around, block, ends, levels);
+  }
+}
+
 }  // namespace
 
 Result<> Decoder::decode(ByteView tile, PictureSize size, const Basis& basis) {
@@ -25,8 +35,8 @@ Result<> Decoder::decode(ByteView tile, PictureSize size, const Basis& basis) {
     for (place.column = 0; place.column < grid.columns(); ++place.column) {
       if (!header.key) basis.image.prefetch({place.column, place.row + 2});
       Macroblock block;
-      Surroundings around = canvas_.surroundings(basis, place);
-      code_prediction(reader, canvas_.model(), around, block);
+      read_macroblock(reader, canvas_.model(), canvas_.surroundings(basis, place), block, ends, levels);
+      if (reader.overran()) return fail("a tile is cut short");
       if (is_intra(block.mode)) {
         const Borders borders = canvas_.borders(place);
         kernels.extend_brightness(borders, block.mode, pixels.data());
@@ -35,14 +45,7 @@ Result<> Decoder::decode(ByteView tile, PictureSize size, const Basis& basis) {
         basis.image.move_brightness(kernels, place, block.motion, block.smooth, pixels);
         basis.image.move_colour(kernels, place, block.motion, pixels);
       }
-      around.feel(pixels, canvas_.step());
-      code_pattern(reader, canvas_.model(), around, block);
-      if (block.coded != 0) {
-        clear(&levels, sizeof levels);
-        code_levels(reader, canvas_.model(), around, block, ends, levels);
-        canvas_.add_residual(block, levels, pixels);
-      }
-      if (reader.overran()) return fail("a tile is cut short");
+      if (block.coded != 0) canvas_.add_residual(block, levels, pixels);
       canvas_.put(place, block, pixels);
     }
   }

@@ -27,7 +27,6 @@ ByteView Encoder::encode(const Image& source, PictureSize size, const Basis& bas
   canvas_.begin(size, {key, std::clamp(tuning.step, kStepMin, kStepMax)}, basis);
   bytes_.resize(std::max(bytes_.size(), kMacroblockBytesMax));
   RangeWriter writer(bytes_.data());
-  g_model = &canvas_.model(); //STAT
   code_header(writer, canvas_.header());
   const Grid& grid = canvas_.grid();
   const Effort effort = effort_at(tuning.speed);
@@ -56,10 +55,9 @@ ByteView Encoder::encode(const Image& source, PictureSize size, const Basis& bas
         bytes_.resize(2 * bytes_.size());
         writer.move_to(bytes_.data());
       }
-      Surroundings around = canvas_.surroundings(basis, place);
+      const Surroundings around = canvas_.surroundings(basis, place);
       source.fetch(canvas_.kernels(), place, pixels);
       Trial& chosen = chooser.choose(pixels, place, around);
-      around.feel(chosen.pixels, canvas_.step());
       guard.add_levels(pixels, place, around, guarded, chosen, residual);
       write_macroblock(writer, canvas_.model(), around, chosen.block, residual);
       canvas_.put(place, chosen.block, chosen.pixels);

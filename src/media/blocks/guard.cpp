@@ -17,7 +17,7 @@ struct Rule {
   int error_max;  // of a patch's mean
 
   // A little more is let go in each round, since part of a patch may be in macroblocks that are already sent.
-  int sum_max(int round) const { return kPatchWidth * patch_height * (10 * error_max + 3 * round) / 10; }
+  int sum_max(int round) const { return kPatchWidth * patch_height * (10 * error_max + 3 * round * 6 / K(NSTRESS,6)) / 10; }
 
   // Moves the patch with that sum of errors further from its prediction.
   void stress(const Levels& sums, int worst, Pixels& aim) const {
@@ -26,7 +26,7 @@ struct Rule {
     const int last = static_cast<int>(found - sums.begin());
     for (int y = 0; y < std::min(patch_height, (last - first) / kSide + 1); ++y)
       for (int x = 0; x < std::min(kPatchWidth, last % side + 1); ++x)
-        aim[last - kSide * y - x] += *found > 0 ? kStress : -kStress;
+        aim[last - kSide * y - x] += *found > 0 ? K(STRESS,12) : -K(STRESS,12);
   }
 };
 
@@ -77,7 +77,7 @@ void Guard::add_levels(const Pixels& source, Place place, const Surroundings& ar
     if ((!faint && !pale) || finer == kFinerMax) return;
     g_stat[20 + (round > 0)] += 1; g_stat[22] += round == 0 && pale; //STAT
     if (round == 0) aim = source;
-    if (round < kStressesMax) {
+    if (round < K(NSTRESS,6)) {
       if (faint) kBrightness.stress(sums, faintest, aim);
       if (pale) kColours.stress(sums, palest, aim);
       trial.error = kernels.brightness_error(aim.data(), prediction.data()).squares;

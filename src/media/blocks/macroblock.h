@@ -75,7 +75,6 @@ struct Macroblock {
   bool split = false;     // four transforms of 8
   uint8_t finer = 0;
   uint8_t busy = 0;        // from 0 to 2, by how many levels its brightness has
-  uint8_t ends[2]{};
   uint8_t rough_bits = 0;  // only for an encoder: what its prediction cost
 };
 

@@ -20,27 +20,26 @@ inline constexpr int kLengthsMax = 12;  // of a difference of motion, in bits
 
 // syntax.h says which is used when.
 struct LevelChances {
-  Chance end[24][11];
-  Chance any[4][64][kCrowds + 2];
-  Chance over_one[4][kRegions][kCrowds + 2];  // the one after those is for a block's last level
-  Chance larger[6][kLargeSteps];
-  Chance low[12][16];
+  Chance end[3][11];
+  Chance any[kRegions][kCrowds + 2];
+  Chance over_one[kRegions / 2][kCrowds + 2];  // the one after those is for a block's last level
+  Chance larger[3][kLargeSteps];
 };
 
 struct Model {
-  Chance coded[16][3][9];
-  Chance intra[16][3];
-  Chance intra_mode[25][4];
-  Chance moved[16][3][kCandidatesMax];
-  Chance candidate[16][2][kCandidatesMax - 1][3];
-  Chance smooth[16][2][3];
-  Chance length[2][8][kLengthsMax];
+  Chance coded[2][9];
+  Chance intra[3];
+  Chance intra_mode[4];
+  Chance moved[3][kCandidatesMax];
+  Chance candidate[2][kCandidatesMax - 1][3];
+  Chance smooth[2][3];
+  Chance length[2][2][kLengthsMax];
   Chance finer[2][kFinerMax];
-  Chance colour[16][2][3][3];
-  Chance brightness[16][3];
-  Chance split[16][2][3];
-  Chance quarter[16][4][4];
-  LevelChances levels[2][4];  // when predicted from the reference, and when not
+  Chance colour[2][3][3];
+  Chance brightness[3];
+  Chance split[2][3];
+  Chance quarter[4][4];
+  LevelChances levels[2][kKinds];  // when predicted from the reference, and when not
 };
 
 using Chances = std::array<Chance, sizeof(Model) / sizeof(Chance)>;

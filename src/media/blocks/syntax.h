@@ -62,24 +62,12 @@ struct Surroundings {
   const Macroblock& above;
   bool key = false;
   Candidates candidates;
-  Macroblock was;
-  int texture = 0, lean = 0, quarters[4]{};
-  void feel(const Pixels& p, int step) {
-    int h = 0, v = 0, q[4]{};
-    for (int y = 0; y < 15; ++y) for (int x = 0; x < 15; ++x) { int a = std::abs(p[16*y+x]-p[16*y+x+1]), b = std::abs(p[16*y+x]-p[16*y+x+16]); h += a; v += b; q[y/8*2+x/8] += (a+b) * (y<8?7:8) * (x<8?7:8); }
-    const float t = (h + v) * K(TS,1) / step;
-    texture = (t > 8) + (t > 20) + (t > 50);
-    lean = 10 * h > K(LN,18) * v ? 1 : 10 * v > K(LN,18) * h ? 2 : 0;
-    int mean = (q[0]+q[1]+q[2]+q[3]) / 4;
-    for (int i = 0; i < 4; ++i) quarters[i] = (q[i] > mean * 0.6) + (q[i] > mean) + (q[i] > mean * 1.4);
-  }
-  int tex() const { return K(TEX,0) ? 4 * texture : 0; }
 };
 
 template <typename Coder>
 Motion code_move(Coder& coder, Model& model, const Surroundings& around, Motion from, Motion to) {
-  const int x = code_difference(coder, model.length[0][K(ML,0) ? std::min<int>(7, std::bit_width(unsigned(std::abs(around.left.motion.x - around.above.motion.x) + std::abs(around.left.motion.x - around.candidates.motions[0].x)))) : around.candidates.scattered], to.x - from.x);
-  const int y = code_difference(coder, model.length[1][K(ML,0) ? std::min<int>(7, std::bit_width(unsigned(std::abs(x) + std::abs(around.left.motion.y - around.above.motion.y) + std::abs(around.left.motion.y - around.candidates.motions[0].y)))) : std::abs(x) > 2], to.y - from.y);
+  const int x = code_difference(coder, model.length[0][around.candidates.scattered], to.x - from.x);
+  const int y = code_difference(coder, model.length[1][std::abs(x) > 2], to.y - from.y);
   return motion_of(from.x + x, from.y + y);
 }
 
@@ -89,35 +77,35 @@ void code_prediction(Coder& coder, Model& model, const Surroundings& around, Mac
   const Macroblock& above = around.above;
   const Candidates& candidates = around.candidates;
   if (around.key ||
-      coder.branch(model.intra[(K(TMP,0) ? is_intra(around.was.mode) + 2 * (around.was.busy > 0) : 0)][is_intra(left.mode) + is_intra(above.mode)], is_intra(block.mode))) {
+      coder.branch(model.intra[is_intra(left.mode) + is_intra(above.mode)], is_intra(block.mode))) {
     constexpr int kFirst = static_cast<int>(Mode::kSloped);
     block.mode = static_cast<Mode>(
-        kFirst + code_tree(coder, model.intra_mode[K(IM,0) ? std::max(0, int(left.mode) - 1) * 5 + std::max(0, int(above.mode) - 1) : 0], 2, static_cast<int>(block.mode) - kFirst));
+        kFirst + code_tree(coder, model.intra_mode, 2, static_cast<int>(block.mode) - kFirst));
     block.motion = candidates.motions[0];
     block.smooth = left.smooth;
     return;
   }
   const bool moved = coder.code(
-      model.moved[(K(TMP,0) ? std::min(2, int(around.was.mode)) + 3 * (around.was.coded != 0) : 0)][(left.mode == Mode::kMoved) + (above.mode == Mode::kMoved)][candidates.count - 1],
+      model.moved[(left.mode == Mode::kMoved) + (above.mode == Mode::kMoved)][candidates.count - 1],
       block.mode == Mode::kMoved);
   block.mode = moved ? Mode::kMoved : Mode::kInherited;
   int index = 0;
   while (index + 1 < candidates.count &&
-         coder.branch(model.candidate[(K(CC,0) ? 2 * (3 * (candidates.count - 2) + (left.motion == candidates.motions[0] ? 0 : above.motion == candidates.motions[0] ? 1 : 2)) : 0) + (K(TMP,0) ? is_intra(around.was.mode) : 0)][moved][index][(left.candidate > index) + (above.candidate > index)],
+         coder.branch(model.candidate[moved][index][(left.candidate > index) + (above.candidate > index)],
                       block.candidate > index))
     ++index;
   block.candidate = static_cast<uint8_t>(index);
   block.motion = moved ? code_move(coder, model, around, candidates.motions[index], block.motion)
                        : candidates.motions[index];
-  block.smooth = coder.code(model.smooth[(K(TMP,0) ? is_intra(around.was.mode) ? 2 : around.was.smooth : 0)][moved][left.smooth + above.smooth], block.smooth);
+  block.smooth = coder.code(model.smooth[moved][left.smooth + above.smooth], block.smooth);
 }
 
 constexpr int activity_of(const Macroblock& block) { return (block.coded != 0) + (block.busy > 0); }
 
 template <typename Coder>
 bool code_any_levels(Coder& coder, Model& model, const Surroundings& around, const Macroblock& block) {
-  const int kind = (block.mode != Mode::kInherited) + (K(CK,0) && is_intra(block.mode));
-  return coder.branch(model.coded[around.tex() + (K(TMP,0) ? (around.was.coded != 0) + around.was.busy : 0)][kind][3 * activity_of(around.left) + activity_of(around.above)],
+  const int kind = block.mode != Mode::kInherited;
+  return coder.branch(model.coded[kind][3 * activity_of(around.left) + activity_of(around.above)],
                       block.coded != 0);
 }
 
@@ -136,19 +124,19 @@ void code_pattern(Coder& coder, Model& model, const Surroundings& around, Macrob
   unsigned coded = 0;
   for (const int index : {kBlue, kBlue + 1}) {
     Chance& chance =
-        model.colour[around.tex() + (K(TMP,0) ? std::popcount(unsigned(around.was.coded >> 4)) : 0)][is_intra(block.mode)][index - kBlue + has(coded, kBlue)][neighbours(1U << index)];
+        model.colour[is_intra(block.mode)][index - kBlue + has(coded, kBlue)][neighbours(1U << index)];
     coded |= unsigned{coder.code(chance, has(block.coded, index))} << index;
   }
   if (coded == 0 ||
-      coder.code(model.brightness[around.tex() + (K(TMP,0) ? (around.was.coded & 15) != 0 : 0)][neighbours(kBrightnessBlocks)], (block.coded & kBrightnessBlocks) != 0)) {
-    block.split = coder.code(model.split[around.tex() + (K(TMP,0) ? around.was.split : 0)][is_intra(block.mode)][left.split + above.split], block.split);
+      coder.code(model.brightness[neighbours(kBrightnessBlocks)], (block.coded & kBrightnessBlocks) != 0)) {
+    block.split = coder.code(model.split[is_intra(block.mode)][left.split + above.split], block.split);
     if (!block.split) coded |= kBrightnessBlocks;
     for (int index = 0; block.split && index < 4; ++index) {
       const int beside = index % 2 == 0 ? has(left.coded, index + 1) : has(coded, index - 1);
       const int over = index < 2 ? has(above.coded, index + 2) : has(coded, index - 2);
       const bool implied = index == 3 && (coded & kBrightnessBlocks) == 0;
       coded |=
-          unsigned{implied || coder.code(model.quarter[(K(TEX,0) ? 4 * around.quarters[index] : 0) + (K(TMP,0) ? around.was.split ? 1 + has(around.was.coded, index) : 0 : 0)][index][2 * beside + over], has(block.coded, index))}
+          unsigned{implied || coder.code(model.quarter[index][2 * beside + over], has(block.coded, index))}
           << index;
     }
   }
@@ -170,31 +158,26 @@ int code_large_size(Coder& coder, Chance* chances, int size) {
 
 // The position of a block's last level. The groups are in three fours.
 template <typename Coder>
-int code_last(Coder& coder, Chance* chances, Chance (*low)[16], int last) {
+int code_last(Coder& coder, Chance* chances, int last) {
   const int wanted = Coder::kWrites ? group_of(last) : 0;
   const int four = code_count(coder, chances, 2, wanted / 4);
   const int group = 4 * four + code_tree(coder, chances + 1 + 3 * four, 2, wanted % 4);
   const int first = first_in_group(group);
-  if (K(LOW,0) && four) return first + code_tree(coder, low[group], bits_in_group(group), last - first);
   return four == 0 ? first : first + static_cast<int>(coder.code_even(bits_in_group(group), last - first));
 }
 
 // From the last level back to the first. A reader's levels must be zeros. It gives the end. The coder is
 // copied so that it can stay in registers.
 template <typename Coder>
-[[gnu::noinline, gnu::flatten]] int code_block(Coder& original, LevelChances& chances, int busy, int lean, int end,
+[[gnu::noinline, gnu::flatten]] int code_block(Coder& original, LevelChances& chances, int busy, int end,
                                                int16_t* levels) {
   Coder coder = original;
-  const int last = code_last(coder, chances.end[busy], chances.low, end - 1);
-  const int length = K(LEN,0) ? (last > 5) + (last > 14) + (last > 30) : 0;
-  const int table = K(LEAN,0) == 2 ? lean : length;
+  const int last = code_last(coder, chances.end[busy], end - 1);
   Crowding crowding;
-  const bool flip = K(LEAN,0) == 1 && lean == 1;
-  auto pl = [&](int p) { return flip ? p % 16 * 16 + p / 16 : p; };
   const Spot* spot = &kScan.spots[last + 1];
   for (size_t crowd = kCrowds;;) {
     int size = Coder::kWrites ? std::abs(levels[spot->place]) : 0;
-    size = coder.branch(chances.over_one[length][K(REG,0) ? spot->region : spot->region / 2][crowd], size > 1)
+    size = coder.branch(chances.over_one[spot->region / 2][crowd], size > 1)
                ? code_large_size(coder, chances.larger[crowding.large_at(spot->place)], size)
                : 1;
     const int minus = -static_cast<int>(coder.code_even(1, Coder::kWrites && levels[spot->place] < 0));
@@ -206,7 +189,7 @@ template <typename Coder>
         return last + 1;
       }
       crowd = crowding.at(spot->place);
-    } while (!coder.branch(chances.any[table][K(POS,0) ? spot - kScan.spots.data() - 1 : spot->region][crowd], Coder::kWrites && levels[spot->place] != 0));
+    } while (!coder.branch(chances.any[spot->region][crowd], Coder::kWrites && levels[spot->place] != 0));
   }
 }
 
@@ -220,20 +203,14 @@ constexpr int busy_around(const Surroundings& around) {
 template <typename Coder>
 void code_levels(Coder& coder, Model& model, const Surroundings& around, Macroblock& block, Ends& ends,
                  Levels& levels) {
-  int count = 0, n = 0, tint = 0;
+  int count = 0;
   for (unsigned left = block.coded & (block.split ? ~0U : ~14U); left != 0; left &= left - 1) {
     const int index = std::countr_zero(left);
     const Kind kind = kind_of(block, index);
-    int context = busy_around(around);
-    if (K(EC,0)) { int sum = around.left.ends[kind == kColour] + around.above.ends[kind == kColour]; if (K(EC,0) > 1) sum = (sum + around.was.ends[kind == kColour]) * 2 / 3;
-      if (index == 5 && (block.coded & 16)) sum = sum / 3 + 4 * ends[4] / 3; if (kind == kQuarter && n) sum = sum / 2 + count / n;
-      context = (sum > 1) + (sum > 5) + (sum > 12) + (sum > 25) + (sum > 50); }
-    if (K(TEX,0)) context += 6 * around.texture;
-    ends[index] = code_block(coder, model.levels[is_intra(block.mode)][kind], context, around.lean,
+    ends[index] = code_block(coder, model.levels[is_intra(block.mode)][kind], busy_around(around),
                              ends[index], &levels[first_sample_of(index)]);
-    if (kind != kColour) count += ends[index], ++n; else tint += ends[index];
+    if (kind != kColour) count += ends[index];
   }
-  block.ends[0] = n ? count / n : 0; block.ends[1] = (tint + 1) / 2;
   block.busy = static_cast<uint8_t>((count > 6) + (count > 28));
 }
 
