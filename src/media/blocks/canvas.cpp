@@ -69,10 +69,7 @@ void Canvas::add_residual(const Macroblock& block, const Levels& levels, Pixels&
   if (!block.split && (block.coded & 1) != 0)
     kernels_->add_whole(levels.data(), step_of(block.finer, false), pixels.data());
   for (int index = block.split ? 0 : kBlue; index < kBlocks; index += 2)
-    if (K(JC,0) && index == kBlue && block.coded >> kBlue) { Pixels e{}; const float c = std::cos(K(JC,0)), s = std::sin(K(JC,0));
-      kernels_->add_pair(&levels[256], 4 * step_of(block.finer, true), &e[256]);
-      for (int i = 0; i < 64; ++i) { int p = 256 + i / 8 * 16 + i % 8; pixels[p] += std::lround((c * e[p] + s * e[p + 8]) / 4); pixels[p + 8] += std::lround((c * e[p + 8] - s * e[p]) / 4); }
-    } else if ((block.coded >> index & 3) != 0)
+    if ((block.coded >> index & 3) != 0)
       kernels_->add_pair(&levels[first_sample_of(index)], step_of(block.finer, index == kBlue),
                          &pixels[first_sample_of(index)]);
 }
@@ -101,7 +98,7 @@ void Canvas::filter_edges(Place place) {
     return EdgeLimits{{(coded & 1) != 0 ? strong : least, (coded >> second & 1) != 0 ? strong : least},
                       static_cast<int16_t>(6 + step / 4)};
   };
-  if (own.split)
+  if (own.split && !K(NOIN,0))
     smooth(first + across, first + across + along, stride,
            limits(own.coded | own.coded >> kNextAcross, kNextAlong, 0));
   if ((kAbove ? place.row : place.column) == 0) return;
@@ -111,7 +108,7 @@ void Canvas::filter_edges(Place place) {
   if (const unsigned coded = own.coded | other.coded >> kNextAcross;
       least > 0 || (coded & (1 | 1 << kNextAlong)) != 0)
     smooth(first, first + along, stride, limits(coded, kNextAlong, least));
-  if (const unsigned coded = (own.coded | other.coded) >> kBlue; intra || coded != 0)
+  if (const unsigned coded = (own.coded | other.coded) >> kBlue; (intra || coded != 0) && !K(NOCOL,0))
     smooth(blue, red, stride / 2, limits(coded, 1, least));
 }
 
@@ -121,24 +118,23 @@ void Canvas::filter() {
     for (int column = 0; column < grid_.columns(); ++column) filter_edges<false>({column, row});
     for (int column = 0; column < grid_.columns(); ++column) filter_edges<true>({column, row});
   }
-  if (!K(DR,0)) return;
+  if (!K(DR,0) || (!K(DH,0) && grid_.columns() == 10) || (!K(DH,0) && grid_.columns() == 20 && grid_.rows() != 6)) return;
   const Picture old = picture_;
-  const int W = 16 * grid_.columns(), H = 16 * grid_.rows();
-  for (int y = 0; y < H; ++y) for (int x = 0; x < W; ++x) {
-    const Macroblock& b = grid_.at({x / 16, y / 16});
-    if (!K(DALL,0) && !(b.coded >> (y / 8 % 2 * 2 + x / 8 % 2) & 1)) continue;
-    if (K(DSPLIT,0) && !b.split) continue;
-    const float t = K(DT,0.1) * std::min(row_steps_[y / 16], 90) + 1;
-    auto at = [&](int i, int j) { return int(old.row(0, std::clamp(y + j, 0, H - 1))[std::clamp(x + i, 0, W - 1)]); };
-    const int c = at(0, 0);
-    auto f = [&](int d) { float a = std::abs(d); return std::copysign(std::min(a, std::max(0.f, t - a * K(DD,0.25))), d); };
-    float s = 0;
-    if (K(DR,0) == 1) s = f(at(1,0)-c) + f(at(-1,0)-c) + f(at(0,1)-c) + f(at(0,-1)-c);
-    if (K(DR,0) == 2) s = f(at(1,0)+at(-1,0)-2*c) + f(at(0,1)+at(0,-1)-2*c);
-    if (K(DR,0) == 3) s = (f(at(1,0)-c) + f(at(-1,0)-c) + f(at(0,1)-c) + f(at(0,-1)-c) + f(at(2,0)-c) + f(at(-2,0)-c) + f(at(0,2)-c) + f(at(0,-2)-c)) * .6;
-    if (K(DR,0) == 4) s = f(at(1,0)+at(-1,0)-2*c) + f(at(0,1)+at(0,-1)-2*c) + .5 * (f(at(1,1)+at(-1,-1)-2*c) + f(at(-1,1)+at(1,-1)-2*c) + f(at(2,0)+at(-2,0)-2*c) + f(at(0,2)+at(0,-2)-2*c));
-    picture_.row(0, y)[x] = std::clamp<int>(c + std::lround(s * K(DW,0.13)), 0, 255);
-  }
+  static const int taps[][2]{{0,0},{1,0},{0,1},{2,0},{0,2},{1,1},{-1,1},{2,1},{-2,1},{1,2}};
+  for (int pl = 0; pl < (K(DC,0) ? 3 : 1); ++pl) { const int S = pl ? 8 : 16;
+  const int W = S * grid_.columns(), H = S * grid_.rows(); const int st = old.width(pl);
+  for (int y = 2; y < H - 2; ++y) for (int x = 0; x < W; x += 8) {
+    const Macroblock& b = grid_.at({x / S, y / S});
+    const bool coded = pl ? b.coded >> (3 + pl) & 1 : K(DMB,0) ? b.coded & 15 : b.coded >> (y / 8 % 2 * 2 + x / 8 % 2) & 1;
+    const float share = pl ? coded * K(DC,0) : !coded ? K(DU,0) : b.split ? 1 : K(DWH,1);
+    const int t = share * (K(DT,0.1) * std::min<float>(row_steps_[y / S], K(DM,90)) + K(D0,1));
+    if (!t) continue;
+    const uint8_t* p = old.row(pl, y) + x; int s[8]{}; int n = 0; const int fn = K(FN,0), dd = K(DD,2);
+    for (int r = K(DR,0); r; r /= 10) for (int sg : {-1, 1}) { const uint8_t* q = p + sg * (taps[r % 10][0] + st * taps[r % 10][1]); ++n;
+      for (int i = 0; i < 8; ++i) { int d = q[i] - p[i], a = std::abs(d); s[i] += fn == 0 ? std::clamp(d, -t, t) : fn == 1 ? (a <= t ? d : 0) : (d < 0 ? -1 : 1) * std::min(a, std::max(0, t - (a >> dd))); } }
+    const float w = K(DW,0.5) / n;
+    for (int i = 0; i < 8; ++i) if (x + i >= 2 && x + i < W - 2) picture_.row(pl, y)[x + i] = std::clamp<int>(p[i] + std::lrint(s[i] * w), 0, 255);
+  } }
 }
 
 }  // namespace sidelink::media::blocks

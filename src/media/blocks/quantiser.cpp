@@ -1,7 +1,6 @@
 #include "media/blocks/quantiser.h"
 
 #include "media/blocks/meter.h"
-#include <cmath>
 
 namespace sidelink::media::blocks {
 namespace {
@@ -62,7 +61,7 @@ Rounding rounding_at(float step) {
 Quantiser::Quantiser(Canvas& canvas, const Effort& effort, int finer)
     : canvas_(canvas),
       finer_(static_cast<uint8_t>(finer)),
-      bit_price_(K(PRICE,0.12) * squared_step(canvas, finer, kWhole)),
+      bit_price_(kBitPrice * squared_step(canvas, finer, kWhole)),
       detail_min_(kDetailBitsMin * effort.thrift * bit_price_),
       tint_min_(std::min(kColourBitsMin * bit_price_, kColourErrorSure)) {
   for (const Kind kind : {kWhole, kQuarter, kColour}) {
@@ -107,10 +106,6 @@ void Quantiser::quantise(const Pixels& source, Trial& trial, const Surroundings&
   Levels pairs;
   const auto transform_pair = [&](int first) {
     const int at = first_sample_of(first);
-    if (first == kBlue && K(JC,0)) { Pixels e, z{}; const float c = std::cos(K(JC,0)), s = std::sin(K(JC,0));
-      for (int i = 0; i < 64; ++i) { int p = at + i / 8 * 16 + i % 8; float b = source[p] - trial.pixels[p], r = source[p + 8] - trial.pixels[p + 8]; e[p] = std::lround(4 * (c * b - s * r)); e[p + 8] = std::lround(4 * (s * b + c * r)); }
-      Estimator big = scales_[kColour].estimator; for (auto& k : big.knees) k *= 4; big.slope *= 4; big.steep_max *= 4;
-      float sv = canvas_.kernels().transform_pair(&e[at], &z[at], big, &pairs[at]) / 256.f; for (int i = at; i < kSamples; ++i) pairs[i] = std::lround(pairs[i] / 4.f); return sv; }
     const Estimator& estimator = scales_[first == kBlue ? kColour : kQuarter].estimator;
     return static_cast<float>(
                canvas_.kernels().transform_pair(&source[at], &trial.pixels[at], estimator, &pairs[at])) /
