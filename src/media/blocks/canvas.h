@@ -2,6 +2,7 @@
 // pixels, and the chances as they stand.
 #pragma once
 
+#include "media/blocks/loop_filter.h"
 #include "media/blocks/syntax.h"
 
 namespace sidelink::media::blocks {
@@ -41,13 +42,10 @@ class Canvas {
   void copy_to(Picture& picture, Window window) const { paste(picture_, window, picture); }
 
  private:
-  Corner<uint8_t> corner_of(Place place) const;
-  template <bool kAbove>
-  void filter_edges(Place place);
-
   const Kernels* kernels_;
   Header header_;
   bool filtered_ = false;
+  LoopFilter filter_;
   Model model_{};
   Grid grid_;
   Picture picture_;          // the tile is in its top left corner

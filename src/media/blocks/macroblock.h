@@ -38,6 +38,13 @@ struct Place {
   int row = 0;
 };
 
+// From that of the first macroblock.
+constexpr Corner<uint8_t> corner_at(const Corner<uint8_t>& first, Place place) {
+  const ptrdiff_t colour = kHalf * (place.row * (first.stride >> 1) + place.column);
+  return {first.brightness + kSide * (place.row * first.stride + place.column), first.blue + colour,
+          first.red + colour, first.stride};
+}
+
 // Where a macroblock lies in the reference, in quarters of a pixel.
 struct alignas(4) Motion {
   int16_t x = 0;

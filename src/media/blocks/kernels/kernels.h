@@ -87,11 +87,15 @@ struct Rounded {
   int surplus;  // by how much the coefficients with levels are more than faint, in all
 };
 
-// The loop filter's limits, for the first and the second eight lines that cross an edge.
-struct EdgeLimits {
-  int16_t steps[2];  // it takes out no larger step than half of this
-  int16_t roughness;
+// Edges between blocks, each eight pixels long. A kernel takes up to kEdgesAtOnce, so the last must be repeated
+// to fill those, and it reads 16 limits.
+inline constexpr int kEdgesAtOnce = 4;
+struct Edges {
+  const int* places;      // of the first pixel beyond each
+  const uint8_t* limits;  // no larger step than half of this is taken out. It is at most 30
+  int count;
 };
+inline constexpr int kCalmLimitMax = 15;
 
 // Pixels and coefficients are in rows of 16, which begin at multiples of 16 bytes. Coefficients are four
 // times those of an orthonormal DCT, and are transposed. A pair is two transforms of 8 side by side. A whole
@@ -129,9 +133,11 @@ struct Kernels {
   void (*add_whole)(const int16_t* levels, int step, int16_t* pixels);
   void (*add_pair)(const int16_t* levels, int step, int16_t* pixels);
 
-  // `low` and `high` are the first pixels beyond the edge, for each eight of its lines.
-  void (*filter_above)(uint8_t* low, uint8_t* high, ptrdiff_t stride, EdgeLimits limits);
-  void (*filter_left_of)(uint8_t* low, uint8_t* high, ptrdiff_t stride, EdgeLimits limits);
+  // Edges that are more bent on their two sides than `roughness` are left alone.
+  void (*filter_above)(uint8_t* first, ptrdiff_t stride, const Edges& edges, int roughness);
+  void (*filter_left_of)(uint8_t* first, ptrdiff_t stride, const Edges& edges, int roughness);
+  // The places are those of macroblocks, and the last is repeated likewise.
+  void (*calm)(uint8_t* first, ptrdiff_t stride, const int* places, int count, int limit);
 };
 
 extern const Kernels kNarrowKernels;  // for SSSE3 or NEON

@@ -33,6 +33,8 @@ inline constexpr int kParts = 2;
 
 using Part = int16_t __attribute__((vector_size(32 / kParts)));
 using WidePart = int32_t __attribute__((vector_size(32 / kParts)));
+using BytePart = uint8_t __attribute__((vector_size(32 / kParts)));
+using SignedBytePart = int8_t __attribute__((vector_size(32 / kParts)));
 
 template <int kCount>
 struct Lanes {
@@ -60,6 +62,8 @@ SIDELINK_PAIRWISE(operator+, (a + b))
 SIDELINK_PAIRWISE(operator-, (a - b))
 SIDELINK_PAIRWISE(operator*, (a * b))
 SIDELINK_PAIRWISE(operator&, (a & b))
+SIDELINK_PAIRWISE(operator^, (a ^ b))
+SIDELINK_PAIRWISE(unless, (~a & b))
 SIDELINK_PAIRWISE(operator>, (a > b))  // all ones where it holds
 SIDELINK_PAIRWISE(smaller, (a < b ? a : b))
 SIDELINK_PAIRWISE(larger, (a > b ? a : b))
@@ -126,13 +130,50 @@ SIDELINK_NATIVE(products, madd_epi16,
                 vpaddq_s32(vmull_s16(vget_low_s16(a), vget_low_s16(b)), vmull_high_s16(a, b)))
 SIDELINK_PAIRWISE(add_32, (WidePart(a) + WidePart(b)))
 
+// These take each lane as two bytes. sum_8() and difference_8() saturate, and so do unsigned_sum_8() and
+// excess_8(), which have no sign. signed_like_8() needs a size of 0 wherever the second is 0.
+SIDELINK_PAIRWISE(add_8, (BytePart(a) + BytePart(b)))
+SIDELINK_PAIRWISE(subtract_8, (BytePart(a) - BytePart(b)))
+SIDELINK_PAIRWISE(over_8, (SignedBytePart(a) > SignedBytePart(b)))
+SIDELINK_PAIRWISE(at_most_8, (BytePart(a) <= BytePart(b)))
+SIDELINK_NATIVE(sum_8, adds_epi8, vqaddq_s8(int8x16_t(a), int8x16_t(b)))
+SIDELINK_NATIVE(difference_8, subs_epi8, vqsubq_s8(int8x16_t(a), int8x16_t(b)))
+SIDELINK_NATIVE(unsigned_sum_8, adds_epu8, vqaddq_u8(uint8x16_t(a), uint8x16_t(b)))
+SIDELINK_NATIVE(excess_8, subs_epu8, vqsubq_u8(uint8x16_t(a), uint8x16_t(b)))
+SIDELINK_NATIVE(smaller_8, min_epu8, vminq_u8(uint8x16_t(a), uint8x16_t(b)))
+SIDELINK_NATIVE(mean_8, avg_epu8, vrhaddq_u8(uint8x16_t(a), uint8x16_t(b)))
+SIDELINK_NATIVE(signed_like_8, sign_epi8, (int8x16_t(b) < 0 ? -int8x16_t(a) : int8x16_t(a)))
+SIDELINK_NATIVE(zip_low_8, unpacklo_epi8, vzip1q_u8(uint8x16_t(a), uint8x16_t(b)))
+SIDELINK_NATIVE(zip_high_8, unpackhi_epi8, vzip2q_u8(uint8x16_t(a), uint8x16_t(b)))
+
+inline Strip all_bytes(int value) { return {Part(BytePart{} + static_cast<uint8_t>(value))}; }
+
+// later_8() moves the bytes of each half up by so many places, and zeros come in.
+#if defined(__SSSE3__)
+inline Strip magnitude_8(Strip strip) { return {Part(SIDELINK_X86(abs_epi8)(Native(strip.parts[0])))}; }
+template <int kPlaces>
+inline Strip later_8(Strip strip) {
+#if defined(__AVX2__)
+  return {Part(_mm256_slli_si256(Native(strip.parts[0]), kPlaces))};
+#else
+  return {Part(_mm_slli_si128(Native(strip.parts[0]), kPlaces))};
+#endif
+}
+#else
+inline Strip magnitude_8(Strip strip) { return {Part(vabsq_s8(int8x16_t(strip.parts[0])))}; }
+template <int kPlaces>
+inline Strip later_8(Strip strip) {
+  return {Part(vextq_u8(uint8x16_t{}, uint8x16_t(strip.parts[0]), 16 - kPlaces))};
+}
+#endif
+
 #undef SIDELINK_NATIVE
 #undef SIDELINK_PAIRWISE
 #undef SIDELINK_X86
 
 using Half = int16_t __attribute__((vector_size(16)));
 using HalfOf32 = int32_t __attribute__((vector_size(16)));
-using HalfOf64 = uint64_t __attribute__((vector_size(16)));
+using HalfOf64 = double __attribute__((vector_size(16)));  // which x86 moves to and from memory at once
 
 inline Half load_half(const void* from) {
   Half half;
@@ -191,18 +232,31 @@ inline Half narrowed(Row row) {
 inline Row load_pixels(const uint8_t* from) { return widened(load_half(from)); }
 inline void store_pixels(uint8_t* to, Row row) { store_half(to, narrowed(row)); }
 
-// Eight pixels at each place.
-inline Row load_pixels(const uint8_t* low, const uint8_t* high) {
-  uint64_t words[2];
+// Eight bytes at each place.
+inline Half load_eights(const uint8_t* low, const uint8_t* high) {
+  double words[2];
   std::memcpy(&words[0], low, 8);
   std::memcpy(&words[1], high, 8);
-  return widened(Half(HalfOf64{words[0], words[1]}));
+  return Half(HalfOf64{words[0], words[1]});
 }
-inline void store_pixels(uint8_t* low, uint8_t* high, Row row) {
-  const auto bytes = HalfOf64(narrowed(row));
-  const uint64_t words[2]{bytes[0], bytes[1]};
+inline void store_eights(uint8_t* low, uint8_t* high, Half bytes) {
+  const double words[2]{HalfOf64(bytes)[0], HalfOf64(bytes)[1]};
   std::memcpy(low, &words[0], 8);
   std::memcpy(high, &words[1], 8);
+}
+inline Row load_pixels(const uint8_t* low, const uint8_t* high) { return widened(load_eights(low, high)); }
+inline void store_pixels(uint8_t* low, uint8_t* high, Row row) { store_eights(low, high, narrowed(row)); }
+
+// The same at as many places as a strip has room for, which are `offset` past those.
+inline Strip load_eights(uint8_t* const* places, ptrdiff_t offset) {
+  Half halves[2]{};
+  for (int i = 0; i < 2 / kParts; ++i) halves[i] = load_eights(places[2 * i] + offset, places[2 * i + 1] + offset);
+  return {joined(halves[0], halves[1]).parts[0]};
+}
+inline void store_eights(uint8_t* const* places, ptrdiff_t offset, Strip strip) {
+  const Row row{strip.parts[0]};
+  store_eights(places[0] + offset, places[1] + offset, low_half(row));
+  if constexpr (kParts == 1) store_eights(places[2] + offset, places[3] + offset, high_half(row));
 }
 
 // Divides by a power of 2, and rounds.
@@ -210,7 +264,6 @@ template <int kCount>
 inline Lanes<kCount> shrunk(Lanes<kCount> row, int bits) {
   return scaled(row, all<Lanes<kCount>>(32768 >> bits));
 }
-inline Row within(Row row, Row limit) { return larger(smaller(row, limit), Row{} - limit); }
 
 // Of lanes of 32 bits.
 template <int kCount>

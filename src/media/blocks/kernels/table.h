@@ -31,8 +31,9 @@ inline constexpr Kernels kTable{.fetch = fetch,
                                 .round_levels = round_levels,
                                 .add_whole = add_whole,
                                 .add_pair = add_pair,
-                                .filter_above = filter_above,
-                                .filter_left_of = filter_left_of};
+                                .filter_above = filter_edges<true>,
+                                .filter_left_of = filter_edges<false>,
+                                .calm = calm};
 
 }  // namespace
 }  // namespace sidelink::media::blocks
