@@ -1,12 +1,11 @@
 #include "media/blocks/guard.h"
 
+#include "media/blocks/mender.h"
+
 namespace sidelink::media::blocks {
 namespace {
 
 constexpr int kUnguardedStepMax = 24;
-
-constexpr int kStress = 12;  // grey levels
-constexpr int kStressesMax = 6;
 
 // For the brightness or for the colours.
 struct Rule {
@@ -17,16 +16,12 @@ struct Rule {
   int error_max;  // of a patch's mean
 
   // A little more is let go in each round, since part of a patch may be in macroblocks that are already sent.
-  int sum_max(int round) const { return kPatchWidth * patch_height * (10 * error_max + 3 * round * 6 / K(NSTRESS,6)) / 10; }
+  int sum_max(int round) const { return kPatchWidth * patch_height * (10 * error_max + 3 * std::min(round, 9)) / 10; }
 
-  // Moves the patch with that sum of errors further from its prediction.
-  void stress(const Levels& sums, int worst, Pixels& aim) const {
+  Fault fault(const Levels& sums, int worst, int round) const {
     const auto* const found = std::find_if(sums.begin() + first, sums.begin() + end,
                                            [&](int sum) { return std::abs(sum) == worst; });
-    const int last = static_cast<int>(found - sums.begin());
-    for (int y = 0; y < std::min(patch_height, (last - first) / kSide + 1); ++y)
-      for (int x = 0; x < std::min(kPatchWidth, last % side + 1); ++x)
-        aim[last - kSide * y - x] += *found > 0 ? K(STRESS,12) : -K(STRESS,12);
+    return {static_cast<int>(found - sums.begin()), *found, worst - sum_max(round)};
   }
 };
 
@@ -55,38 +50,38 @@ void Guard::follow_step() {
 void Guard::add_levels(const Pixels& source, Place place, const Surroundings& around, bool guarded,
                        Trial& trial, Residual& residual) {
   int finer = 0;
-  const auto quantise = [&](const Pixels& aim) {
-    quantisers_[finer]->quantise(aim, trial, around, residual);
+  const auto reconstruct = [&] {
     if (trial.block.coded != 0) canvas_.add_residual(trial.block, residual.levels, trial.pixels);
   };
-  if (!guards_ || !guarded || K(NOGUARD,0)) return quantise(source);
+  quantisers_[0]->quantise(source, trial, around, residual);
+  if (!guards_ || !guarded || K(NOGUARD,0)) return reconstruct();
 
   const Kernels& kernels = canvas_.kernels();
   const ErrorPlanes brightness{planes_[0].turn_to(place), nullptr, planes_[0].stride()};
   const ErrorPlanes colours{planes_[1].turn_to(place), planes_[2].turn_to(place), planes_[1].stride()};
   const Pixels prediction = trial.pixels;
-  Pixels aim;
   Levels sums;
-  quantise(source);
   for (int round = 0;; ++round) {
+    reconstruct();
     const int faintest = kernels.sum_patches(source.data(), trial.pixels.data(), brightness, sums.data());
     const int palest = kernels.sum_colour_patches(&source[kColourFirst], &trial.pixels[kColourFirst], colours,
                                                   &sums[kColourFirst]);
     const bool faint = faintest > kBrightness.sum_max(round);
     const bool pale = palest > kColours.sum_max(round);
-    if ((!faint && !pale) || finer == kFinerMax) return;
-    g_stat[20 + (round > 0)] += 1; g_stat[22] += round == 0 && pale; //STAT
-    if (round == 0) aim = source;
-    if (round < K(NSTRESS,6)) {
-      if (faint) kBrightness.stress(sums, faintest, aim);
-      if (pale) kColours.stress(sums, palest, aim);
-      trial.error = kernels.brightness_error(aim.data(), prediction.data()).squares;
-    } else if (!quantisers_[++finer]) {
-      quantisers_[finer].emplace(canvas_, effort_, finer);
+    if (!faint && !pale) return;
+    g_stat[20 + (round > 0)] += 1; g_stat[22] += round == K(GN,12); //STAT
+    if (round < K(GN,12)) {
+      for (const auto& [rule, worst] : {std::pair{kBrightness, faintest}, {kColours, palest}})
+        if (worst > rule.sum_max(round))
+          add_mending_level(canvas_, source, trial.pixels, rule.fault(sums, worst, round), finer, trial.block, residual);
+      trial.pixels = prediction;
+      continue;
     }
+    if (finer == kFinerMax) return;
+    if (!quantisers_[++finer]) quantisers_[finer].emplace(canvas_, effort_, finer);
     trial.pixels = prediction;
     trial.saving.reset();
-    quantise(aim);
+    quantisers_[finer]->quantise(source, trial, around, residual);
   }
 }
 

@@ -1,0 +1,19 @@
+// Finds the one level that does most for a patch whose mean is off, against what it costs in bits and in error
+// elsewhere. See journal/small-things.md.
+#pragma once
+
+#include "media/blocks/quantiser.h"
+
+namespace sidelink::media::blocks {
+
+struct Fault {
+  int last = 0;  // the sample at which the patch ends. It may begin in an earlier macroblock
+  int sum = 0;   // of its errors
+  int excess = 0;  // by which that is too large
+};
+
+// `pixels` are those that the block's levels give now. It leaves them as they are.
+void add_mending_level(const Canvas& canvas, const Pixels& source, const Pixels& pixels, Fault fault, int finer,
+                       Macroblock& block, Residual& residual);
+
+}  // namespace sidelink::media::blocks
