@@ -66,29 +66,25 @@ class RangeWriter {
   size_t finish() {
     int bytes = 1;
     while (range_ >> (64 - 8 * bytes) == 0) ++bytes;
-    add((uint64_t{1} << (64 - 8 * bytes)) - 1);
+    low_ += (uint64_t{1} << (64 - 8 * bytes)) - 1;
     emit();
     return size() - 4 + bytes;
   }
 
  private:
-  // A carry ends before the first byte, because the whole code is a fraction under 1.
-  void add(uint64_t amount) {
-    low_ += amount;
-    carry_ |= low_ < amount;
-  }
-
+  // Less than 2 to the 64th is added between two calls, so a sum that has fallen has carried. A carry ends
+  // before the first byte, because the whole code is a fraction under 1.
   void emit() {
-    if (std::exchange(carry_, false))
+    if (low_ < low_emitted_)
       for (uint8_t* earlier = next_; ++*--earlier == 0;) continue;
     const uint32_t word = __builtin_bswap32(static_cast<uint32_t>(low_ >> 32));
     std::memcpy(next_, &word, sizeof word);
     next_ += sizeof word;
-    low_ <<= 32;
+    low_emitted_ = low_ <<= 32;
   }
 
   void narrow(uint64_t skipped, uint64_t range) {
-    add(skipped);
+    low_ += skipped;
     range_ = range;
     refill();
   }
@@ -104,7 +100,7 @@ class RangeWriter {
   uint8_t* next_;
   uint64_t low_ = 0;
   uint64_t range_ = UINT64_MAX;
-  bool carry_ = false;
+  uint64_t low_emitted_ = 0;  // as the last bytes left it
 };
 
 class RangeReader {

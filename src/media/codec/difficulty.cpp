@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
+#include <cstring>
 
 #include "media/codec/layout.h"
 #include "media/vp8/simd.h"
@@ -69,8 +69,18 @@ double TileDifficulty::typical_bytes(int quantiser, bool key) const {
   static const Costs alone = costs_by(kAlone);
   static const Costs predicted = costs_by(kPredicted);
   const auto& counts = key ? alone_ : predicted_;
-  return std::inner_product(counts.begin(), counts.end(), (key ? alone : predicted)[quantiser].begin(),
-                            kHeaderBytes);
+  const auto& costs = (key ? alone : predicted)[quantiser];
+  // A frame asks this thousands of times, and one running sum would wait for each addition.
+  using Four = float __attribute__((vector_size(16)));
+  Four sums{};
+#pragma GCC unroll 14
+  for (size_t grade = 0; grade < kGrades; grade += 4) {
+    Four some, theirs;
+    std::memcpy(&some, &counts[grade], sizeof some);
+    std::memcpy(&theirs, &costs[grade], sizeof theirs);
+    sums += some * theirs;
+  }
+  return kHeaderBytes + sums[0] + sums[1] + sums[2] + sums[3];
 }
 
 void DifficultyMap::measure(const Picture& picture, const Picture* reference, int first_row, int end_row) {
@@ -102,7 +112,7 @@ void DifficultyMap::measure(const Picture& picture, const Picture* reference, in
         change = std::min<int>(change, grades[difference(pixels, earlier + x, width)]);
       const int predicted = (kDetailPercent * alone + (100 - kDetailPercent) * change + 50) / 100;
       *block++ = {static_cast<uint8_t>(alone),
-                  static_cast<uint8_t>(std::min<size_t>(predicted, TileDifficulty::kGrades - 1))};
+                  static_cast<uint8_t>(predicted)};
     }
   }
 }

@@ -18,12 +18,12 @@ class TileDifficulty {
   // What a tile like it takes on average. A clip's own tiles are steadily up to a third away from that.
   double typical_bytes(int quantiser, bool key) const;
 
-  static constexpr size_t kGrades = 53;  // four to each doubling of the differences between pixels
+  static constexpr size_t kGrades = 56;  // four to each doubling of the differences between pixels
 
  private:
   friend class DifficultyMap;
-  std::array<int, kGrades> alone_{};
-  std::array<int, kGrades> predicted_{};
+  std::array<float, kGrades> alone_{};
+  std::array<float, kGrades> predicted_{};
 };
 
 class DifficultyMap {

@@ -30,7 +30,7 @@ inline Slopes find_slopes(const int16_t* source, const int16_t* pixels) {
   const Row inner = joined(Half{0, -1, -1, -1, -1, -1, -1, -1}, Half{-1, -1, -1, -1, -1, -1, -1, 0});
   Row sums[5]{};
 #pragma GCC unroll 2
-  for (int y = 1; y < kSide - 1; ++y) {
+  for (int y = 1; y < kSide - 1; y += K(SLOPEROWS,1)) {
     const int16_t* const row = source + kSide * y;
     const Row right = (load_anywhere(row + 1) - load_anywhere(row - 1)) & inner;
     const Row down = (load_row(row + kSide) - load_row(row - kSide)) & inner;
