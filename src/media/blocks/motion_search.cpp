@@ -7,9 +7,9 @@ namespace {
 
 constexpr int kLongMove = 5;  // pixels
 // These two keep a step short where the picture is flat, or has only one edge. The first is in bits.
-constexpr float kDamping = 0.05F;
-constexpr float kCouplingShare = 0.98F;
-constexpr float kStepLengthMax = 63;
+#define kDamping K(kDamping,0.05)
+#define kCouplingShare K(kCouplingShare,0.98)
+#define kStepLengthMax K(kStepLengthMax,63)
 
 }  // namespace
 

@@ -29,8 +29,9 @@ Error error_of(const int16_t* source, const int16_t* pixels) {
 inline Slopes find_slopes(const int16_t* source, const int16_t* pixels) {
   const Row inner = joined(Half{0, -1, -1, -1, -1, -1, -1, -1}, Half{-1, -1, -1, -1, -1, -1, -1, 0});
   Row sums[5]{};
+  const int apart = K(SLOPEROWS,1);
 #pragma GCC unroll 2
-  for (int y = 1; y < kSide - 1; y += K(SLOPEROWS,1)) {
+  for (int y = 1; y < kSide - 1; y += apart) {
     const int16_t* const row = source + kSide * y;
     const Row right = (load_anywhere(row + 1) - load_anywhere(row - 1)) & inner;
     const Row down = (load_row(row + kSide) - load_row(row - kSide)) & inner;
@@ -39,7 +40,7 @@ inline Slopes find_slopes(const int16_t* source, const int16_t* pixels) {
                        products(right, error), products(down, error)};
     for (int i = 0; i < 5; ++i) sums[i] = add_32(sums[i], terms[i]);
   }
-  return {total_32(sums[0]), total_32(sums[1]), total_32(sums[2]), total_32(sums[3]), total_32(sums[4])};
+  return {apart*total_32(sums[0]), apart*total_32(sums[1]), apart*total_32(sums[2]), apart*total_32(sums[3]), apart*total_32(sums[4])};
 }
 
 template <int kRows, int kHeight>
