@@ -26,7 +26,7 @@ Picture& Legacy::note(Tile tile, int age, const Grid& grid, const Model& model) 
     for (int column = 0; column < cells_in(window.width); ++column) {
       const Motion own = grid.at({column >> tile.halvings, row >> tile.halvings}).motion;
       const int index = corner + row * columns_ + column;
-      cells_[index] = {motion_of(own.x * times, own.y * times), corner, std::clamp(age, 1, kAgeMax), grid.at({column >> tile.halvings, row >> tile.halvings})};
+      cells_[index] = {motion_of(own.x * times, own.y * times), corner, std::clamp(age, 1, kAgeMax)};
       tiles_[index].reset();
     }
   }
@@ -49,7 +49,7 @@ void Legacy::hand_on(Tile tile, int age, Basis& basis) const {
   const Kept* const kept = tiles_[cell_at(tile.window.width / 2, tile.window.height / 2).corner].get();
   basis.model = kept != nullptr ? kept->model : learnt_model();
   const PictureSize size = tile.coded_size();
-  basis.motions.clear(); basis.earlier.clear();
+  basis.motions.clear();
   for (int y = 0; y < size.height; y += kSide) {
     for (int x = 0; x < size.width; x += kSide) {
       const Cell& cell = cell_at((x + kHalf) << tile.halvings, (y + kHalf) << tile.halvings);
@@ -61,7 +61,7 @@ void Legacy::hand_on(Tile tile, int age, Basis& basis) const {
         };
         motion = motion_of(scaled(motion.x), scaled(motion.y));
       }
-      basis.motions.push_back(motion); basis.earlier.push_back(cell.block);
+      basis.motions.push_back(motion);
     }
   }
 }

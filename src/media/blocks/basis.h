@@ -12,7 +12,6 @@ namespace sidelink::media::blocks {
 struct Basis {
   Image image;  // of nothing for a key frame
   Model model = learnt_model();
-  std::vector<Macroblock> earlier;
   std::vector<Motion> motions;  // what the reference's own suggest for each macroblock, in reading order
 };
 
@@ -29,11 +28,6 @@ struct Candidates {
     count += left != earlier;
     motions[count] = above;
     count += int{above != earlier} & int{above != left};
-    if (K(CAND,0) && count < 3 && place.row > 0 && place.column > 0) {
-      const Motion c = grid.at({place.column - 1, place.row - 1}).motion, el = basis.motions[place.row * grid.columns() + place.column - 1];
-      const Motion m = K(CAND,0) == 1 ? motion_of(left.x + above.x - c.x, left.y + above.y - c.y) : K(CAND,0) == 2 ? motion_of(earlier.x + left.x - el.x, earlier.y + left.y - el.y) : K(CAND,0) == 3 ? grid.at({place.column + 1, place.row - 1}).motion : basis.motions[std::min<size_t>(basis.motions.size() - 1, place.row * grid.columns() + place.column + 1)];
-      if (m != earlier && m != left && m != above) motions[count++] = m;
-    }
     scattered = std::abs(left.x - above.x) + std::abs(left.y - above.y) > 4;
   }
 
@@ -63,7 +57,6 @@ class Legacy {
     Motion motion;   // in the picture's own pixels
     int corner = 0;  // the first cell of its tile
     int age = 1;
-    Macroblock block;
   };
 
   struct Kept {

@@ -30,7 +30,7 @@ void Canvas::begin_row(int step) {
   for (int finer = 0; finer <= kFinerMax; ++finer)
     steps_[finer] = {
         level_step(step, finer),
-        level_step(step * (header_.key ? kKeyColourStepEighths : K(CSTEP,7)) / 8, finer)};
+        level_step(step * (header_.key ? kKeyColourStepEighths : K(CSTEP,8)) / 8, finer)};
 }
 
 // At an edge of the tile, the other border's first pixel stands in.

@@ -26,7 +26,7 @@ class Canvas {
   // These need the macroblocks above and to the left.
   Surroundings surroundings(const Basis& basis, Place place) const {
     return {grid_.left_of(place), grid_.above(place), header_.key,
-            header_.key ? Candidates{} : Candidates(basis, grid_, place), header_.key ? Macroblock{} : basis.earlier[place.row * grid_.columns() + place.column]};
+            header_.key ? Candidates{} : Candidates(basis, grid_, place)};
   }
   Borders borders(Place place) const;
 

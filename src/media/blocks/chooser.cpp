@@ -11,14 +11,14 @@ namespace {
 #define kMeanBits K(kMeanBits,8)  // for the one level that mends a prediction's mean
 
 // Each kind of search is made only if the best prediction costs more than so many bits.
-#define kIntraBitsMin K(kIntraBitsMin,6)
+#define kIntraBitsMin K(kIntraBitsMin,9)
 #define kInheritedBitsMin K(kInheritedBitsMin,20)
-#define kSmoothBitsMin K(kSmoothBitsMin,40)
-#define kSlopesBitsMin K(kSlopesBitsMin,35)
+#define kSmoothBitsMin K(kSmoothBitsMin,60)
+#define kSlopesBitsMin K(kSlopesBitsMin,50)
 #define kLoneIntraBitsMin K(kLoneIntraBitsMin,60)  // among neighbours that are not intra, but for every other macroblock
-#define kFarBitsMin K(kFarBitsMin,70)
+#define kFarBitsMin K(kFarBitsMin,100)
 // And more than this share of the cheaper neighbour's, which is mostly the sensor's noise.
-#define kInheritedShareMin K(kInheritedShareMin,0.8)
+#define kInheritedShareMin K(kInheritedShareMin,.7)
 #define kSlopesShareMin K(kSlopesShareMin,0.9)
 #define kFarShareMin K(kFarShareMin,1.5)
 
@@ -28,7 +28,7 @@ namespace {
 #define kFarMoveCost K(kFarMoveCost,1.5)  // in absolute error, as a share of the root of a bit's price
 
 // A rough cost misjudges an intra prediction, whose error is smooth. Up to this factor, a transform decides.
-#define kIntraDoubt K(kIntraDoubt,2)
+#define kIntraDoubt K(kIntraDoubt,1.8)
 
 }  // namespace
 
@@ -42,10 +42,10 @@ Chooser::Chooser(Canvas& canvas, const Image& image, const Basis& basis, const E
       quantiser_(quantiser),
       bit_price_(quantiser.bit_price()) {}
 
-[[gnu::flatten]] bool Chooser::attempt(Mode mode, int candidate, Motion motion, int smooth) {
+[[gnu::flatten]] bool Chooser::attempt(Mode mode, int candidate, Motion motion, bool smooth) {
   Trial& trial = *spare_;
   Macroblock block{
-      .motion = motion, .mode = mode, .candidate = static_cast<uint8_t>(candidate), .smooth = uint8_t(smooth)};
+      .motion = motion, .mode = mode, .candidate = static_cast<uint8_t>(candidate), .smooth = smooth};
   Meter meter;
   code_prediction(meter, canvas_.model(), *around_, block);
   trial.block = block;
@@ -115,7 +115,7 @@ void Chooser::refine() {
 
 void Chooser::choose_motion() {
   const Surroundings& around = *around_;
-  const int smooth = place_.column > 0 ? around.left.smooth : around.above.smooth;
+  const bool smooth = place_.column > 0 ? around.left.smooth : around.above.smooth;
   const float usual = effort_.trust * bit_price_ *
                       static_cast<float>(std::min(around.left.rough_bits, around.above.rough_bits));
   for (int index = 0; index < around.candidates.count; ++index) {
@@ -127,8 +127,7 @@ void Chooser::choose_motion() {
   if (costs_over(kSlopesBitsMin) && best_->rough_cost > kSlopesShareMin * usual) refine();
   if (costs_over(kSmoothBitsMin) && (around.left.smooth != around.above.smooth ||
                                      ((place_.column + place_.row) & (effort_.smooth_apart - 1)) == 0))
-  { auto go = [&](int s) { return attempt(best_->block.mode, best_->block.candidate, best_->block.motion, s); };
-    if (K(NS,1) == 1) go(!smooth); else if (smooth != 1) go(1); else if (K(BOTH,0)) go(2) || go(0); else go(around.left.smooth + around.above.smooth + around.was.smooth + (place_.column / 2 + place_.row) % 2 > 3 ? 2 : 0); }
+    attempt(best_->block.mode, best_->block.candidate, best_->block.motion, !smooth);
 }
 
 void Chooser::try_intra() {

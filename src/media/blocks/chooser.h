@@ -15,7 +15,7 @@ class Chooser {
 
  private:
   // These say whether the prediction is the best so far.
-  bool attempt(Mode mode, int candidate = 0, Motion motion = {}, int smooth = false);
+  bool attempt(Mode mode, int candidate = 0, Motion motion = {}, bool smooth = false);
   bool move_to(Motion motion);
 
   bool costs_over(float bits) const { return best_->rough_cost > bits * effort_.thrift * bit_price_; }

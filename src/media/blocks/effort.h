@@ -19,8 +19,8 @@ struct Effort {
 // From 4, which tries the most, to 16. See journal/own-format.md for what each gains.
 inline Effort effort_at(int speed) {
   if (speed > 14) return {1.5F, 1.6F, 2, 0, 1, 0, 4, 0, 1};
-  if (speed > 8) return {K(thrift,1), K(trust,1.2), int(K(far,4)), 0, int(K(slopes,2)), 0, int(K(apart,2)), K(doubt,0), K(hope,1.1)};
-  if (speed > 6) return {K(rthrift,.4), K(rtrust,.7), int(K(rfar,6)), 0, int(K(rslopes,2)), int(K(rpolish,0)), 1, K(rdoubt,0), K(rhope,1.3)};
+  if (speed > 8) return {K(thrift,1), K(trust,1.2), int(K(far,10)), 0, int(K(slopes,2)), 0, int(K(apart,2)), K(doubt,0), K(hope,1.25)};
+  if (speed > 6) return {K(rthrift,.28), K(rtrust,.7), int(K(rfar,12)), 0, int(K(rslopes,2)), int(K(rpolish,0)), 1, K(rdoubt,0), K(rhope,1.45)};
   return {0.25F, 0, 8, 7 * (6 - speed), 3, 2, 1, 1.4F, 2};
 }
 

@@ -27,7 +27,6 @@ ByteView Encoder::encode(const Image& source, PictureSize size, const Basis& bas
   canvas_.begin(size, {key, std::clamp(tuning.step, kStepMin, kStepMax)}, basis);
   bytes_.resize(std::max(bytes_.size(), kMacroblockBytesMax));
   RangeWriter writer(bytes_.data());
-  g_model = &canvas_.model(); //STAT
   code_header(writer, canvas_.header());
   const Grid& grid = canvas_.grid();
   const Effort effort = effort_at(tuning.speed);

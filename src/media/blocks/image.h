@@ -63,7 +63,7 @@ class Image {
 
   void fetch(const Kernels& kernels, Place place, Pixels& pixels) const;
   // Any motion is safe, however far outside the picture it points.
-  void move_brightness(const Kernels& kernels, Place place, Motion motion, int smooth, Pixels& pixels) const;
+  void move_brightness(const Kernels& kernels, Place place, Motion motion, bool smooth, Pixels& pixels) const;
   void move_colour(const Kernels& kernels, Place place, Motion motion, Pixels& pixels) const;
 
   // A macroblock's 32 rows lie too far apart for the processor to foresee them. A call for each macroblock of
@@ -98,7 +98,7 @@ inline void Image::fetch(const Kernels& kernels, Place place, Pixels& pixels) co
                 pixels.data());
 }
 
-inline void Image::move_brightness(const Kernels& kernels, Place place, Motion motion, int smooth,
+inline void Image::move_brightness(const Kernels& kernels, Place place, Motion motion, bool smooth,
                                    Pixels& pixels) const {
   const int x = x_of(place) + (motion.x >> 2);
   const int y = y_of(place) + (motion.y >> 2);

@@ -11,10 +11,10 @@ constexpr int kAlikeMotionMax = 2;
 struct Strength {
   explicit Strength(int row_step) {
     const int step = std::min<int>(row_step, K(FMAX,90));
-    strong = std::min(30.F, K(ST0,2) + step * K(ST1,.25));
+    strong = std::min(30.F, K(ST0,2) + step * K(ST1,.28));
     weak = std::min(30.F, K(WK0,1) + step * K(WK1,.2));
-    roughness = K(RO0,5) + step * K(RO1,.25);
-    calm = std::min<int>(kCalmLimitMax, K(CA0,1) + step * K(CA1,.15));
+    roughness = K(RO0,5) + step * K(RO1,.28);
+    calm = std::min<int>(kCalmLimitMax, K(CA0,1) + step * K(CA1,.13));
   }
 
   int strong;  // for an edge beside levels, or beside an intra prediction
@@ -74,7 +74,7 @@ void filter_row(const Kernels& kernels, const Grid& grid, int row, Strength stre
     if ((kAbove ? row : column) == 0) continue;
     const unsigned intra = 0U - (unsigned{is_intra(own.mode)} | unsigned{is_intra(other.mode)});
     const int apart = std::abs(own.motion.x - other.motion.x) + std::abs(own.motion.y - other.motion.y);
-    const int least = strength.weak & -int{apart > K(ALIKE,2)};
+    const int least = strength.weak & -int{apart > K(ALIKE,3)};
     const unsigned coded = own.coded | (other.coded & kBrightnessBlocks) >> kNextAcross | intra;
     brightness.add(kSide * column, limit(coded, 0, least));
     brightness.add(kSide * column + along, limit(coded, kNextAlong, least));

@@ -77,7 +77,7 @@ struct Macroblock {
   Motion motion;  // an intra macroblock has its first candidate's, for its neighbours to inherit
   Mode mode = Mode::kInherited;
   uint8_t candidate = 0;  // from which the motion is inherited, or moved
-  uint8_t smooth = 0;    // its prediction loses noise and detail
+  bool smooth = false;    // its prediction loses noise and detail
   uint8_t coded = 0;      // a bit for each block with levels. A whole transform sets all four or none
   bool split = false;     // four transforms of 8
   uint8_t finer = 0;

@@ -60,7 +60,7 @@ void add_mending_level(const Canvas& canvas, const Pixels& source, const Pixels&
     const auto end = static_cast<float>(coded ? residual.ends[index] : 0);
     const int16_t* const levels = coded ? &residual.levels[first] : kNoLevels.data();
     const float gain = (fault.sum > 0 ? step : -step) / 4 / excess;
-    const float worth = K(GV,14), spare = K(GS,1), care = K(GD,1) / 0.12F, b0 = K(GB0,4), b1 = K(GB1,.05), b2 = K(GB2,.15), b3 = K(GB3,4), most = K(GM,3);
+    const float worth = K(GV,14), spare = K(GS,1), care = K(GD,1.15) / 0.12F, b0 = K(GB0,3.5), b1 = K(GB1,.05), b2 = K(GB2,.15), b3 = K(GB3,4), most = K(GM,3);
     const float per_step = 2 / step;
     std::array<float, kLevels> costs;
     for (int u = 0; u < kHalf; ++u) {

@@ -21,24 +21,23 @@ inline constexpr int kLengthsMax = 12;  // of a difference of motion, in bits
 // syntax.h says which is used when.
 struct LevelChances {
   Chance end[3][11];
-  Chance half[8];
   Chance any[kRegions][kCrowds + 2];
   Chance over_one[kRegions / 2][kCrowds + 2];  // the one after those is for a block's last level
   Chance larger[3][kLargeSteps];
 };
 
 struct Model {
-  Chance coded[3][3][9];
-  Chance intra[2][3];
+  Chance coded[2][9];
+  Chance intra[3];
   Chance intra_mode[4];
-  Chance moved[3][3][kCandidatesMax];
-  Chance candidate[2][2][kCandidatesMax - 1][3];
-  Chance smooth[3][2][5][2];
-  Chance length[2][4][kLengthsMax];
+  Chance moved[3][kCandidatesMax];
+  Chance candidate[2][kCandidatesMax - 1][3];
+  Chance smooth[2][3];
+  Chance length[2][2][kLengthsMax];
   Chance finer[2][kFinerMax];
-  Chance colour[2][2][3][3];
+  Chance colour[2][3][3];
   Chance brightness[3];
-  Chance split[2][2][3];
+  Chance split[2][3];
   Chance quarter[4][4];
   LevelChances levels[2][kKinds];  // when predicted from the reference, and when not
 };

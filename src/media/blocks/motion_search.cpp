@@ -46,12 +46,13 @@ Motion search_far(const FarSearch& search, Motion start, std::span<const Motion>
     for (int y = -search.scanned; y <= search.scanned; ++y)
       for (int x = -search.scanned; x <= search.scanned; ++x)
         judge(column_of(middle) + x, row_of(middle) + y, 4 * search.move_cost);
-  for (const int length : {kLongMove, 1}) {
+  for (const int length : {int(K(L0,0)), int(K(L1,8)), int(K(L2,3)), int(K(L3,1))}) { if (!length) continue;
     for (int move = 0; move < search.moves; ++move) {
       const uint64_t from = best;
-      for (const int change : {-length, length}) {
-        judge(column_of(from) + change, row_of(from), search.move_cost);
-        judge(column_of(from), row_of(from) + change, search.move_cost);
+      const int tall = length > 2 ? length * K(TALL,.5) : length;
+      for (const int change : {-1, 1}) {
+        judge(column_of(from) + change * length, row_of(from), search.move_cost);
+        judge(column_of(from), row_of(from) + change * tall, search.move_cost);
       }
       if (best == from) break;
     }

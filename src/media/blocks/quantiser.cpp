@@ -5,20 +5,20 @@
 namespace sidelink::media::blocks {
 namespace {
 
-#define kBitPrice K(kBitPrice,0.12)  // in squared steps
+#define kBitPrice K(kBitPrice,.11)  // in squared steps
 
 // These are in steps, and rise with each diagonal. See Estimator for the first four, and Rounding for the
 // rest.
-#define kKnee K(kKnee,0.67)
+#define kKnee K(kKnee,.65)
 constexpr std::array<float, kKinds> kKneeRises{0.025F, 0.035F, 0.035F};
 #define kSlope K(kSlope,0.35)
 #define kSteepMax K(kSteepMax,1.5)
-#define kLast K(kLast,0.78)
-#define kLastRise K(kLastRise,0.02)
-#define kFaint K(kFaint,0.6)
+#define kLast K(kLast,.7)
+#define kLastRise K(kLastRise,.016)
+#define kFaint K(kFaint,.58)
 #define kFaintRise K(kFaintRise,0.01)
 #define kLarge K(kLarge,2)
-#define kBias K(kBias,0.12)  // since a larger level has more bits
+#define kBias K(kBias,.1)  // since a larger level has more bits
 
 // Guesses at bits: for a block's end, and for each place before it.
 #define kEndingBits K(kEndingBits,0.8)
@@ -29,8 +29,8 @@ constexpr std::array<float, kKinds> kKneeRises{0.025F, 0.035F, 0.035F};
 
 // The errors under which a whole transform is not tried, four small ones, and the colours' pair.
 #define kErrorBitsMin K(kErrorBitsMin,6)
-#define kDetailBitsMin K(kDetailBitsMin,90)
-#define kColourBitsMin K(kColourBitsMin,10)
+#define kDetailBitsMin K(kDetailBitsMin,110)
+#define kColourBitsMin K(kColourBitsMin,8)
 #define kColourErrorSure K(kColourErrorSure,500)  // squared. At a coarse step, tints would otherwise drift
 
 // In the pixels' own scale, which is a quarter of the coefficients'.
@@ -63,7 +63,7 @@ Quantiser::Quantiser(Canvas& canvas, const Effort& effort, int finer)
       finer_(static_cast<uint8_t>(finer)),
       bit_price_(kBitPrice * squared_step(canvas, finer, kWhole)),
       detail_min_(kDetailBitsMin * effort.thrift * bit_price_),
-      tint_min_(std::min<float>(kColourBitsMin * bit_price_, kColourErrorSure)) {
+      tint_min_(std::min(kColourBitsMin * bit_price_, kColourErrorSure)) {
   for (const Kind kind : {kWhole, kQuarter, kColour}) {
     const auto step = static_cast<float>(canvas.step_of(finer, kind == kColour));
     Scale& scale = scales_[kind];
@@ -72,7 +72,7 @@ Quantiser::Quantiser(Canvas& canvas, const Effort& effort, int finer)
     for (int place = 0; place < kPairSamples; ++place) {
       const int diagonal = place / kSide + place % kHalf;
       scale.estimator.knees[place] =
-          static_cast<int16_t>(step * (kKnee + (kind == kWhole ? K(kKneeRise0,.025) : K(kKneeRise1,.035)) * static_cast<float>(diagonal)));
+          static_cast<int16_t>(step * (kKnee + (kind == kWhole ? K(kKneeRise0,.02) : K(kKneeRise1,.035)) * static_cast<float>(diagonal)));
     }
     scale.estimator.slope = static_cast<int16_t>(kSlope * step);
     scale.estimator.steep_max = static_cast<int16_t>(kSteepMax * step);
@@ -86,21 +86,10 @@ float Quantiser::quantise_blocks(const int16_t* coefficients, Kind kind, int fir
   float sum = 0;
   for (int index = first; index < first + (kind == kWhole ? 1 : 2); ++index, coefficients += kHalf) {
     int16_t* const levels = &residual.levels[first_sample_of(index)];
-    const auto [end0, surplus] = canvas_.kernels().round_levels(coefficients, scale.rounding, levels);
-    if (end0 == 0) continue;
-    float cost = kEndingBits + kEndingGroupBits * static_cast<float>(group_of(end0 - 1)) +
-                       kRankBits * static_cast<float>(end0) - scale.surplus_bits * static_cast<float>(surplus);
-    int end = end0;
-    if (K(RDO,0) && cost < K(RDOC,4)) {
-      const float step = canvas_.step_of(finer_, kind == kColour), unit = K(RDOW,1) / (16 * bit_price_);
-      auto gain = [&](int p) { const float r = levels[p] * step; return r * (2 * coefficients[p] - r) * unit; };
-      auto bits = [&](int e) { Meter m; code_block(m, canvas_.model().levels[is_intra(block.mode)][kind], busy_, e, levels); return m.bits; };
-      float g = 0; for (int r = 1; r <= end; ++r) g += gain(kScan.spots[r].place);
-      cost = bits(end) - g;
-      for (int r = end; r > 0 && K(RDO,0) > 1; --r) { const int p = kScan.spots[r].place; const int was = levels[p]; if (std::abs(was) != 1 || (K(RDO,0) == 2 && r != end)) continue;
-        const float lost = gain(p); levels[p] = 0; int e = end; while (e > 0 && !levels[kScan.spots[e].place]) --e;
-        const float c = e ? bits(e) - g + lost : 1e9; if (c < cost) cost = c, g -= lost, end = e; else levels[p] = was; }
-    }
+    const auto [end, surplus] = canvas_.kernels().round_levels(coefficients, scale.rounding, levels);
+    if (end == 0) continue;
+    const float cost = kEndingBits + kEndingGroupBits * static_cast<float>(group_of(end - 1)) +
+                       kRankBits * static_cast<float>(end) - scale.surplus_bits * static_cast<float>(surplus);
     if (cost >= 0) {
       for (int y = 0; y < kHalf; ++y) clear(levels + kSide * y, sizeof *levels * kHalf);
       continue;
@@ -137,7 +126,6 @@ void Quantiser::quantise(const Pixels& source, Trial& trial, const Surroundings&
   const bool split = !whole && split_saving > 0;
   if (!colourful && !whole && !split) return;
 
-  busy_ = busy_around(around);
   Macroblock tried = block;
   tried.finer = finer_;
   Meter with;

@@ -58,7 +58,7 @@ class Quantiser {
                         Residual& residual) const;
 
   Canvas& canvas_;
-  uint8_t finer_; mutable int busy_ = 0;
+  uint8_t finer_;
   float bit_price_;
   float detail_min_;  // the error under which four small transforms are not tried
   float tint_min_;    // and the colours'

@@ -23,7 +23,6 @@ inline void adapt(Chance& chance, uint32_t ones) {
   chance = static_cast<Chance>(chance + ((aim - chance + (1 << (kSlowness - 1))) >> kSlowness));
 }
 
-extern thread_local const void* g_model; void count_bit(const Chance*, bool); //STAT
 class RangeWriter {
  public:
   static constexpr bool kWrites = true;
@@ -33,7 +32,6 @@ class RangeWriter {
 
   // It has no branch on the bit, since no processor could predict one.
   bool code(Chance& chance, bool bit) {
-    if (K(LEARN,0)) count_bit(&chance, bit); //STAT
     const uint64_t ones = 0 - uint64_t{bit};
     const uint64_t split = (range_ >> kChanceBits) * chance;
     adapt(chance, static_cast<uint32_t>(ones));
@@ -44,7 +42,6 @@ class RangeWriter {
   // The same, for a caller that branches on the bit anyway.
   bool branch(Chance& chance, bool bit) {
     if (bit) return code(chance, true);
-    if (K(LEARN,0)) count_bit(&chance, bit); //STAT
     range_ = (range_ >> kChanceBits) * chance;
     adapt(chance, 0);
     refill();

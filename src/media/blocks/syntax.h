@@ -62,13 +62,12 @@ struct Surroundings {
   const Macroblock& above;
   bool key = false;
   Candidates candidates;
-  Macroblock was;
 };
 
 template <typename Coder>
 Motion code_move(Coder& coder, Model& model, const Surroundings& around, Motion from, Motion to) {
-  const int x = code_difference(coder, model.length[0][K(ML,0) ? std::min<int>(3, std::bit_width(unsigned(std::abs(around.left.motion.x - around.above.motion.x) + std::abs(around.left.motion.x - around.candidates.motions[0].x))) / 2) : around.candidates.scattered], to.x - from.x);
-  const int y = code_difference(coder, model.length[1][K(ML,0) ? std::min<int>(3, std::bit_width(unsigned(std::abs(x) + std::abs(around.left.motion.y - around.above.motion.y) + std::abs(around.left.motion.y - around.candidates.motions[0].y))) / 2) : std::abs(x) > 2], to.y - from.y);
+  const int x = code_difference(coder, model.length[0][around.candidates.scattered], to.x - from.x);
+  const int y = code_difference(coder, model.length[1][std::abs(x) > 2], to.y - from.y);
   return motion_of(from.x + x, from.y + y);
 }
 
@@ -78,7 +77,7 @@ void code_prediction(Coder& coder, Model& model, const Surroundings& around, Mac
   const Macroblock& above = around.above;
   const Candidates& candidates = around.candidates;
   if (around.key ||
-      coder.branch(model.intra[(K(TMP,0) ? is_intra(around.was.mode) : 0)][is_intra(left.mode) + is_intra(above.mode)], is_intra(block.mode))) {
+      coder.branch(model.intra[is_intra(left.mode) + is_intra(above.mode)], is_intra(block.mode))) {
     constexpr int kFirst = static_cast<int>(Mode::kSloped);
     block.mode = static_cast<Mode>(
         kFirst + code_tree(coder, model.intra_mode, 2, static_cast<int>(block.mode) - kFirst));
@@ -87,26 +86,26 @@ void code_prediction(Coder& coder, Model& model, const Surroundings& around, Mac
     return;
   }
   const bool moved = coder.code(
-      model.moved[(K(TMP,0) ? std::min(2, int(around.was.mode)) : 0)][(left.mode == Mode::kMoved) + (above.mode == Mode::kMoved)][candidates.count - 1],
+      model.moved[(left.mode == Mode::kMoved) + (above.mode == Mode::kMoved)][candidates.count - 1],
       block.mode == Mode::kMoved);
   block.mode = moved ? Mode::kMoved : Mode::kInherited;
   int index = 0;
   while (index + 1 < candidates.count &&
-         coder.branch(model.candidate[(K(TMP,0) ? is_intra(around.was.mode) : 0)][moved][index][(left.candidate > index) + (above.candidate > index)],
+         coder.branch(model.candidate[moved][index][(left.candidate > index) + (above.candidate > index)],
                       block.candidate > index))
     ++index;
   block.candidate = static_cast<uint8_t>(index);
   block.motion = moved ? code_move(coder, model, around, candidates.motions[index], block.motion)
                        : candidates.motions[index];
-  block.smooth = code_count(coder, model.smooth[(K(TMP,0) ? around.was.smooth : 0)][moved][left.smooth + above.smooth], K(NS,1), block.smooth);
+  block.smooth = coder.code(model.smooth[moved][left.smooth + above.smooth], block.smooth);
 }
 
 constexpr int activity_of(const Macroblock& block) { return (block.coded != 0) + (block.busy > 0); }
 
 template <typename Coder>
 bool code_any_levels(Coder& coder, Model& model, const Surroundings& around, const Macroblock& block) {
-  const int kind = (block.mode != Mode::kInherited) + (K(CK,0) && is_intra(block.mode));
-  return coder.branch(model.coded[(K(TMP,0) ? activity_of(around.was) : 0)][kind][3 * activity_of(around.left) + activity_of(around.above)],
+  const int kind = block.mode != Mode::kInherited;
+  return coder.branch(model.coded[kind][3 * activity_of(around.left) + activity_of(around.above)],
                       block.coded != 0);
 }
 
@@ -125,12 +124,12 @@ void code_pattern(Coder& coder, Model& model, const Surroundings& around, Macrob
   unsigned coded = 0;
   for (const int index : {kBlue, kBlue + 1}) {
     Chance& chance =
-        model.colour[(K(TMP,0) ? has(around.was.coded, index) : 0)][is_intra(block.mode)][index - kBlue + has(coded, kBlue)][neighbours(1U << index)];
+        model.colour[is_intra(block.mode)][index - kBlue + has(coded, kBlue)][neighbours(1U << index)];
     coded |= unsigned{coder.code(chance, has(block.coded, index))} << index;
   }
   if (coded == 0 ||
       coder.code(model.brightness[neighbours(kBrightnessBlocks)], (block.coded & kBrightnessBlocks) != 0)) {
-    block.split = coder.code(model.split[(K(TMP,0) ? around.was.split : 0)][is_intra(block.mode)][left.split + above.split], block.split);
+    block.split = coder.code(model.split[is_intra(block.mode)][left.split + above.split], block.split);
     if (!block.split) coded |= kBrightnessBlocks;
     for (int index = 0; block.split && index < 4; ++index) {
       const int beside = index % 2 == 0 ? has(left.coded, index + 1) : has(coded, index - 1);
@@ -159,12 +158,11 @@ int code_large_size(Coder& coder, Chance* chances, int size) {
 
 // The position of a block's last level. The groups are in three fours.
 template <typename Coder>
-int code_last(Coder& coder, Chance* chances, Chance* half, int last) {
+int code_last(Coder& coder, Chance* chances, int last) {
   const int wanted = Coder::kWrites ? group_of(last) : 0;
   const int four = code_count(coder, chances, 2, wanted / 4);
   const int group = 4 * four + code_tree(coder, chances + 1 + 3 * four, 2, wanted % 4);
   const int first = first_in_group(group);
-  if (K(LOW,0) && four) { const int bits = bits_in_group(group) - 1; const int f = first + (coder.code(half[group - 4], (last - first) >> bits) << bits); return f + coder.code_even(bits, last - f); }
   return four == 0 ? first : first + static_cast<int>(coder.code_even(bits_in_group(group), last - first));
 }
 
@@ -174,7 +172,7 @@ template <typename Coder>
 [[gnu::noinline, gnu::flatten]] int code_block(Coder& original, LevelChances& chances, int busy, int end,
                                                int16_t* levels) {
   Coder coder = original;
-  const int last = code_last(coder, chances.end[busy], chances.half, end - 1);
+  const int last = code_last(coder, chances.end[busy], end - 1);
   Crowding crowding;
   const Spot* spot = &kScan.spots[last + 1];
   for (size_t crowd = kCrowds;;) {

@@ -105,7 +105,7 @@ struct Kernels {
   void (*put)(const int16_t* pixels, const Corner<uint8_t>& to);
 
   // These move the square right and down, by quarters of a pixel and by eighths. A smooth one loses noise.
-  void (*move_brightness)(const uint8_t* first, ptrdiff_t stride, int right, int down, int smooth,
+  void (*move_brightness)(const uint8_t* first, ptrdiff_t stride, int right, int down, bool smooth,
                           int16_t* pixels);
   void (*move_colour)(const uint8_t* blue, const uint8_t* red, ptrdiff_t stride, int right, int down,
                       int16_t* pixels);

@@ -25,13 +25,12 @@ Error error_of(const int16_t* source, const int16_t* pixels) {
   return {total_32(squares), total_32(products(sums, all(1)))};
 }
 
-// The outermost rows and columns are left out.
+// Every other row stands for two, and the outermost columns are left out.
 inline Slopes find_slopes(const int16_t* source, const int16_t* pixels) {
   const Row inner = joined(Half{0, -1, -1, -1, -1, -1, -1, -1}, Half{-1, -1, -1, -1, -1, -1, -1, 0});
   Row sums[5]{};
-  const int apart = K(SLOPEROWS,1);
-#pragma GCC unroll 2
-  for (int y = 1; y < kSide - 1; y += apart) {
+#pragma GCC unroll 1
+  for (int y = 1; y < kSide - 1; y += 2) {
     const int16_t* const row = source + kSide * y;
     const Row right = (load_anywhere(row + 1) - load_anywhere(row - 1)) & inner;
     const Row down = (load_row(row + kSide) - load_row(row - kSide)) & inner;
@@ -40,7 +39,8 @@ inline Slopes find_slopes(const int16_t* source, const int16_t* pixels) {
                        products(right, error), products(down, error)};
     for (int i = 0; i < 5; ++i) sums[i] = add_32(sums[i], terms[i]);
   }
-  return {apart*total_32(sums[0]), apart*total_32(sums[1]), apart*total_32(sums[2]), apart*total_32(sums[3]), apart*total_32(sums[4])};
+  const auto total = [&](int i) { return 2 * total_32(sums[i]); };
+  return {total(0), total(1), total(2), total(3), total(4)};
 }
 
 template <int kRows, int kHeight>

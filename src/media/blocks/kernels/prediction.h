@@ -25,9 +25,8 @@ inline void put(const int16_t* pixels, const Corner<uint8_t>& corner) {
 }
 
 // Four taps for each quarter of a pixel, in 64ths: a cubic that keeps detail, and a cubic B-spline.
-inline constexpr int8_t kTaps[4][4][4]{{{0, 64, 0, 0}, {-6, 56, 16, -2}, {-6, 38, 38, -6}, {-2, 16, 56, -6}},
-                                       {{11, 42, 11, 0}, {5, 39, 20, 0}, {1, 31, 31, 1}, {0, 20, 39, 5}},
- {{21, 22, 21, 0}, {16, 22, 20, 6}, {11, 21, 21, 11}, {6, 20, 22, 16}}, {{17, 30, 17, 0}, {11, 29, 21, 3}, {6, 26, 26, 6}, {3, 21, 29, 11}}};
+inline constexpr int8_t kTaps[2][4][4]{{{0, 64, 0, 0}, {-6, 56, 16, -2}, {-6, 38, 38, -6}, {-2, 16, 56, -6}},
+                                       {{11, 42, 11, 0}, {5, 39, 20, 0}, {1, 31, 31, 1}, {0, 20, 39, 5}}};
 
 // For pick(): each pixel of a half with the next one, from so many pixels on.
 inline Half neighbours(int first) {
@@ -36,9 +35,8 @@ inline Half neighbours(int first) {
 }
 
 // A sharp one may overshoot the range of a pixel a little. That is cut off when it is put.
-inline void move_brightness(const uint8_t* first, ptrdiff_t stride, int right, int down, int smooth,
+inline void move_brightness(const uint8_t* first, ptrdiff_t stride, int right, int down, bool smooth,
                             int16_t* pixels) {
-  if (smooth == 2) smooth += K(ST,0);
   const int8_t* const across = kTaps[smooth][right];
   const Strip weights[2]{all<Strip>((across[0] & 255) + 256 * across[1]),
                          all<Strip>((across[2] & 255) + 256 * across[3])};
