@@ -5,11 +5,12 @@ find_library(YUV_LIBRARY yuv REQUIRED)
 
 # sidelink_add_codecs(TARGET options...): the built-in codec, and the VP8 encoder for players. A damaged frame's
 # coefficients may wrap around, and no fused multiplication may make one processor's frames differ from another's.
+# Where floats may trap, GCC makes no vectors of a loop that chooses between them.
 function(sidelink_add_codecs target)
   set(media ${CMAKE_CURRENT_FUNCTION_LIST_DIR})
   file(GLOB_RECURSE codecs CONFIGURE_DEPENDS ${media}/blocks/*.cpp ${media}/vp8/*.cpp)
   target_sources(${target} PRIVATE ${codecs})
-  set_source_files_properties(${codecs} PROPERTIES COMPILE_OPTIONS "-fwrapv;-ffp-contract=off;${ARGN}")
+  set_source_files_properties(${codecs} PROPERTIES COMPILE_OPTIONS "-fwrapv;-ffp-contract=off;-fno-trapping-math;${ARGN}")
   if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
     set_property(SOURCE ${media}/blocks/kernels/narrow.cpp APPEND PROPERTY COMPILE_OPTIONS -mssse3)
     set_property(SOURCE ${media}/blocks/kernels/wide.cpp APPEND PROPERTY COMPILE_OPTIONS -mavx2)

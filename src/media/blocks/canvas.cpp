@@ -6,7 +6,6 @@ namespace sidelink::media::blocks {
 namespace {
 
 // A distant brake light is a few coefficients of colour, and a key frame is coarse.
-constexpr int kColourStepEighths = 7;
 constexpr int kKeyColourStepEighths = 6;
 
 }  // namespace
@@ -30,7 +29,7 @@ void Canvas::begin_row(int step) {
   for (int finer = 0; finer <= kFinerMax; ++finer)
     steps_[finer] = {
         level_step(step, finer),
-        level_step(step * (header_.key ? kKeyColourStepEighths : K(CSTEP,8)) / 8, finer)};
+        level_step(header_.key ? step * kKeyColourStepEighths / 8 : step, finer)};
 }
 
 // At an edge of the tile, the other border's first pixel stands in.

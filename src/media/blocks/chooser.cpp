@@ -8,27 +8,28 @@
 namespace sidelink::media::blocks {
 namespace {
 
-#define kMeanBits K(kMeanBits,8)  // for the one level that mends a prediction's mean
+constexpr float kMeanBits = 8;  // for the one level that mends a prediction's mean
 
 // Each kind of search is made only if the best prediction costs more than so many bits.
-#define kIntraBitsMin K(kIntraBitsMin,9)
-#define kInheritedBitsMin K(kInheritedBitsMin,20)
-#define kSmoothBitsMin K(kSmoothBitsMin,60)
-#define kSlopesBitsMin K(kSlopesBitsMin,50)
-#define kLoneIntraBitsMin K(kLoneIntraBitsMin,60)  // among neighbours that are not intra, but for every other macroblock
-#define kFarBitsMin K(kFarBitsMin,100)
+constexpr float kIntraBitsMin = 9;
+constexpr float kInheritedBitsMin = 20;
+constexpr float kSmoothBitsMin = 60;
+constexpr float kSlopesBitsMin = 50;
+// Among neighbours that are not intra, but for every other macroblock.
+constexpr float kLoneIntraBitsMin = 60;
+constexpr float kFarBitsMin = 100;
 // And more than this share of the cheaper neighbour's, which is mostly the sensor's noise.
-#define kInheritedShareMin K(kInheritedShareMin,.7)
-#define kSlopesShareMin K(kSlopesShareMin,0.9)
-#define kFarShareMin K(kFarShareMin,1.5)
+constexpr float kInheritedShareMin = 0.7F;
+constexpr float kSlopesShareMin = 0.9F;
+constexpr float kFarShareMin = 1.5F;
 
 // What a step along the slopes must gain, from an inherited motion and from one that is already paid for.
-#define kFirstMoveBits K(kFirstMoveBits,6)
-#define kNextMoveBits K(kNextMoveBits,2)
-#define kFarMoveCost K(kFarMoveCost,1.5)  // in absolute error, as a share of the root of a bit's price
+constexpr float kFirstMoveBits = 6;
+constexpr float kNextMoveBits = 2;
+constexpr float kFarMoveCost = 1.5F;  // in absolute error, as a share of the root of a bit's price
 
 // A rough cost misjudges an intra prediction, whose error is smooth. Up to this factor, a transform decides.
-#define kIntraDoubt K(kIntraDoubt,1.8)
+constexpr float kIntraDoubt = 1.8F;
 
 }  // namespace
 

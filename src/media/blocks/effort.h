@@ -17,11 +17,11 @@ struct Effort {
 };
 
 // From 4, which tries the most, to 16. See journal/own-format.md for what each gains.
-inline Effort effort_at(int speed) {
-  if (speed > 14) return {1.5F, 1.6F, 2, 0, 1, 0, 4, 0, 1};
-  if (speed > 8) return {K(thrift,1), K(trust,1.2), int(K(far,10)), 0, int(K(slopes,2)), 0, int(K(apart,2)), K(doubt,0), K(hope,1.25)};
-  if (speed > 6) return {K(rthrift,.28), K(rtrust,.7), int(K(rfar,12)), 0, int(K(rslopes,2)), int(K(rpolish,0)), 1, K(rdoubt,0), K(rhope,1.45)};
-  return {0.25F, 0, 8, 7 * (6 - speed), 3, 2, 1, 1.4F, 2};
+constexpr Effort effort_at(int speed) {
+  if (speed > 14) return {1.5F, 1.6F, 3, 0, 1, 0, 4, 0, 1};
+  if (speed > 8) return {1, 1.2F, 10, 0, 2, 0, 2, 0, 1.25F};
+  if (speed > 6) return {0.28F, 0.7F, 12, 0, 2, 0, 1, 0, 1.45F};
+  return {0.17F, 0, 12, 7 * (6 - speed), 3, 2, 1, 1.4F, 2};
 }
 
 }  // namespace sidelink::media::blocks

@@ -11,10 +11,6 @@ constexpr size_t kMacroblockBytesMax = 12 * kSamples + 256;
 
 void write_macroblock(RangeWriter& writer, Model& model, const Surroundings& around, Macroblock& block,
                       Residual& residual) {
-  if (K(STAT,0)) { //STAT
-    double* s = g_stat + (g_stat[63] ? 30 : 0); double a = writer.bits(); code_prediction(writer, model, around, block); double b = writer.bits(); code_pattern(writer, model, around, block); double c = writer.bits(); //STAT
-    if (block.coded != 0) code_levels(writer, model, around, block, residual.ends, residual.levels); //STAT
-    int k = is_intra(block.mode) ? 2 : block.mode == Mode::kMoved; s[k] += 1; s[3+k] += (b-a)/8; s[6] += (c-b)/8; s[7+is_intra(block.mode)] += (writer.bits()-c)/8; s[9] += block.coded != 0; s[10] += block.split; s[11] += block.coded >= 16; s[12] += block.finer > 0; s[13] += block.smooth; return; } //STAT
   code_prediction(writer, model, around, block);
   code_pattern(writer, model, around, block);
   if (block.coded != 0) code_levels(writer, model, around, block, residual.ends, residual.levels);

@@ -7,6 +7,9 @@ namespace {
 
 constexpr int kUnguardedStepMax = 24;
 
+constexpr int kMendingsMax = 12;  // rounds, before the finer steps are tried
+constexpr int kLenientRoundsMax = 9;
+
 // For the brightness or for the colours.
 struct Rule {
   int first;  // of its samples
@@ -16,7 +19,7 @@ struct Rule {
   int error_max;  // of a patch's mean
 
   // A little more is let go in each round, since part of a patch may be in macroblocks that are already sent.
-  int sum_max(int round) const { return kPatchWidth * patch_height * (10 * error_max + 3 * std::min(round, 9)) / 10; }
+  int sum_max(int round) const { return kPatchWidth * patch_height * (10 * error_max + 3 * std::min(round, kLenientRoundsMax)) / 10; }
 
   Fault fault(const Levels& sums, int worst, int round) const {
     const auto* const found = std::find_if(sums.begin() + first, sums.begin() + end,
@@ -54,7 +57,7 @@ void Guard::add_levels(const Pixels& source, Place place, const Surroundings& ar
     if (trial.block.coded != 0) canvas_.add_residual(trial.block, residual.levels, trial.pixels);
   };
   quantisers_[0]->quantise(source, trial, around, residual);
-  if (!guards_ || !guarded || K(NOGUARD,0)) return reconstruct();
+  if (!guards_ || !guarded) return reconstruct();
 
   const Kernels& kernels = canvas_.kernels();
   const ErrorPlanes brightness{planes_[0].turn_to(place), nullptr, planes_[0].stride()};
@@ -69,11 +72,10 @@ void Guard::add_levels(const Pixels& source, Place place, const Surroundings& ar
     const bool faint = faintest > kBrightness.sum_max(round);
     const bool pale = palest > kColours.sum_max(round);
     if (!faint && !pale) return;
-    g_stat[20 + (round > 0)] += 1; g_stat[22] += round == K(GN,12); //STAT
-    if (round < K(GN,12)) {
+    if (round < kMendingsMax) {
       for (const auto& [rule, worst] : {std::pair{kBrightness, faintest}, {kColours, palest}})
         if (worst > rule.sum_max(round))
-          add_mending_level(canvas_, source, trial.pixels, rule.fault(sums, worst, round), finer, trial.block, residual);
+          add_mending_level(canvas_, source, rule.fault(sums, worst, round), trial, residual);
       trial.pixels = prediction;
       continue;
     }

@@ -6,22 +6,19 @@ namespace {
 // The filter grows with the step up to this one. A stronger one would blur a distant motorcycle.
 constexpr int kFilteredStepMax = 90;
 // Predictions that are further apart than this, in quarters of a pixel, leave an edge even with no levels.
-constexpr int kAlikeMotionMax = 2;
+constexpr int kAlikeMotionMax = 3;
 
 struct Strength {
-  explicit Strength(int row_step) {
-    const int step = std::min<int>(row_step, K(FMAX,90));
-    strong = std::min(30.F, K(ST0,2) + step * K(ST1,.28));
-    weak = std::min(30.F, K(WK0,1) + step * K(WK1,.2));
-    roughness = K(RO0,5) + step * K(RO1,.28);
-    calm = std::min<int>(kCalmLimitMax, K(CA0,1) + step * K(CA1,.13));
-  }
-
   int strong;  // for an edge beside levels, or beside an intra prediction
   int weak;
   int roughness;
   int calm;
 };
+
+constexpr Strength strength_at(int row_step) {
+  const int step = std::min(row_step, kFilteredStepMax);
+  return {2 + step * 9 / 32, 1 + step / 5, 5 + step * 9 / 32, 1 + step / 8};
+}
 
 class List {
  public:
@@ -74,7 +71,7 @@ void filter_row(const Kernels& kernels, const Grid& grid, int row, Strength stre
     if ((kAbove ? row : column) == 0) continue;
     const unsigned intra = 0U - (unsigned{is_intra(own.mode)} | unsigned{is_intra(other.mode)});
     const int apart = std::abs(own.motion.x - other.motion.x) + std::abs(own.motion.y - other.motion.y);
-    const int least = strength.weak & -int{apart > K(ALIKE,3)};
+    const int least = strength.weak & -int{apart > kAlikeMotionMax};
     const unsigned coded = own.coded | (other.coded & kBrightnessBlocks) >> kNextAcross | intra;
     brightness.add(kSide * column, limit(coded, 0, least));
     brightness.add(kSide * column + along, limit(coded, kNextAlong, least));
@@ -98,18 +95,19 @@ void LoopFilter::run(const Kernels& kernels, const Grid& grid, std::span<const i
   const List another(&places_[room], &limits_[room]);
   for (int row = 0; row <= grid.rows(); ++row) {
     if (row < grid.rows()) {
-      const Strength strength(steps[row]);
+      const Strength strength = strength_at(steps[row]);
       const Corner<uint8_t> corner = corner_at(first, {0, row});
       filter_row<false>(kernels, grid, row, strength, corner, one, another);
       filter_row<true>(kernels, grid, row, strength, corner, one, another);
     }
-    if (row == 0 || !K(CALM,1)) continue;
+    // The row above has had its last edge.
+    if (row == 0) continue;
     List rippled = one;
     for (int column = 0; column < grid.columns(); ++column)
-      rippled.add(ptrdiff_t{kSide} * column, grid.at({column, row - 1}).busy >= K(CBUSY,0) ? grid.at({column, row - 1}).coded & kBrightnessBlocks : 0);
+      rippled.add(ptrdiff_t{kSide} * column, static_cast<int>(grid.at({column, row - 1}).coded & kBrightnessBlocks));
     const Edges listed = rippled.finish();
     kernels.calm(corner_at(first, {0, row - 1}).brightness, first.stride, listed.places, listed.count,
-                 Strength(steps[row - 1]).calm);
+                 strength_at(steps[row - 1]).calm);
   }
 }
 

@@ -7,6 +7,19 @@
 namespace sidelink::media::blocks {
 namespace {
 
+// What it is worth to take away all of the excess, in bits. More helps the patches around it a little.
+constexpr float kCureBits = 14;
+constexpr float kSpareBits = 1;
+constexpr float kSpareMax = 3;  // excesses
+
+// Guesses at bits: for a level where there is one already, for a new one, for each place before it and again
+// for each past its block's end, and for a quarter that had no levels.
+constexpr float kLargerBits = 4;
+constexpr float kLevelBits = 3.5F;
+constexpr float kRankBits = 0.05F;
+constexpr float kBeyondBits = 0.15F;
+constexpr float kQuarterBits = 2.5F;
+
 using Frequencies = std::array<float, kHalf>;
 
 // For each frequency of an orthonormal DCT, the sum of its samples before each place.
@@ -32,95 +45,120 @@ Frequencies wave_sums(int length, int last, int count) {
 }
 
 struct Choice {
-  float cost = kHopeless;  // in bits
+  float bits = kHopeless;  // with its error, less its worth
   int index = 0;           // of the block
   bool whole = false;
   int place = 0;
   int change = 0;
 };
 
-}  // namespace
+class Search {
+ public:
+  Search(const Canvas& canvas, const Pixels& source, Fault fault, const Trial& trial, const Residual& residual)
+      : kernels_(canvas.kernels()),
+        source_(source),
+        fault_(fault),
+        trial_(trial),
+        residual_(residual),
+        colour_(fault.last >= kColourFirst),
+        step_(static_cast<float>(canvas.step_of(0, colour_))) {}
 
-void add_mending_level(const Canvas& canvas, const Pixels& source, const Pixels& pixels, Fault fault, int finer,
-                       Macroblock& block, Residual& residual) {
-  const bool colour = fault.last >= kColourFirst;
-  const auto step = static_cast<float>(canvas.step_of(finer, colour));
-  const auto excess = static_cast<float>(fault.excess);
-  alignas(32) std::array<int16_t, kPairSamples> errors;
-  static constexpr Estimator kNoEstimator{};
-  static constexpr Levels kNoLevels{};
-  Choice best;
-  const auto weigh = [&](int index, bool whole, float opening_bits) {
+  // Among the transforms that the patch touches, and that the macroblock has or could still take.
+  Choice best() {
+    const Macroblock& block = trial_.block;
+    const int right = fault_.last % kSide;
+    const int bottom = fault_.last / kSide;
+    if (colour_) {
+      transform(kernels_.transform_pair, kBlue);
+      weigh(kBlue + right / kHalf, false);
+      return best_;
+    }
+    if (!block.split) {
+      transform(kernels_.transform_whole, 0);
+      weigh(0, true);
+      if ((block.coded & kBrightnessBlocks) != 0) return best_;
+    }
+    for (int row = std::max(0, bottom + 1 - kPatchHeight) / kHalf; row <= bottom / kHalf; ++row) {
+      transform(kernels_.transform_pair, 2 * row);
+      for (int column = std::max(0, right + 1 - kPatchWidth) / kHalf; column <= right / kHalf; ++column)
+        weigh(2 * row + column, false);
+    }
+    return best_;
+  }
+
+ private:
+  void transform(decltype(Kernels::transform_pair) kernel, int index) {
+    static constexpr Estimator kUnused{};
+    kernel(&source_[first_sample_of(index)], &trial_.pixels[first_sample_of(index)], kUnused, errors_.data());
+  }
+
+  // Each of that block's levels may move one step the way that helps, unless that is toward zero.
+  void weigh(int index, bool whole) {
+    static constexpr Levels kNone{};
     const int first = first_sample_of(index);
     const int length = whole ? kSide : kHalf;
-    const Frequencies across = wave_sums(length, fault.last % kSide - first % kSide, kPatchWidth);
+    const Frequencies across = wave_sums(length, fault_.last % kSide - first % kSide, kPatchWidth);
     const Frequencies down =
-        wave_sums(length, fault.last / kSide - first / kSide, colour ? kColourPatchHeight : kPatchHeight);
-    const bool coded = (block.coded >> index & 1) != 0;
-    const auto end = static_cast<float>(coded ? residual.ends[index] : 0);
-    const int16_t* const levels = coded ? &residual.levels[first] : kNoLevels.data();
-    const float gain = (fault.sum > 0 ? step : -step) / 4 / excess;
-    const float worth = K(GV,14), spare = K(GS,1), care = K(GD,1.15) / 0.12F, b0 = K(GB0,3.5), b1 = K(GB1,.05), b2 = K(GB2,.15), b3 = K(GB3,4), most = K(GM,3);
-    const float per_step = 2 / step;
+        wave_sums(length, fault_.last / kSide - first / kSide, colour_ ? kColourPatchHeight : kPatchHeight);
+    const bool coded = (trial_.block.coded >> index & 1) != 0;
+    const auto end = static_cast<int16_t>(coded ? residual_.ends[index] : 0);
+    const int16_t* const levels = coded ? &residual_.levels[first] : kNone.data();
+    const int16_t* const errors = &errors_[first % kSide];
+    const float scale = (fault_.sum > 0 ? step_ : -step_) / static_cast<float>(4 * fault_.excess);
+    const float per_half_step = 2 / step_;
     std::array<float, kLevels> costs;
     for (int u = 0; u < kHalf; ++u) {
+#pragma GCC unroll 1
       for (int v = 0; v < kHalf; ++v) {
         const int place = kSide * u + v;
-        const float effect = gain * across[u] * down[v];
-        const float sign = std::copysign(1.0F, effect);
-        const float size = std::abs(effect);
-        const float rank = kScan.ranks[place];
-        const float level = levels[place];
-        const float fresh = b0 + b1 * rank + b2 * (std::abs(rank - end) + rank - end) / 2;
-        const float had = std::abs(level) - std::abs(std::abs(level) - 1) + 1;  // 0 or 2
-        const float against = std::abs(level) - sign * level;
-        costs[kHalf * u + v] = fresh + had * (b3 - fresh) / 2 + 1000 * against + care * (1 - per_step * sign * errors[place + first % kSide]) -
-                               worth * (size + 1 - std::abs(size - 1)) / 2 - spare * (size + most - std::abs(size - most)) / 2;
+        const float help = scale * across[u] * down[v];
+        const float sign = std::copysign(1.0F, help);
+        const float had = sign * static_cast<float>(levels[place]);
+        const int16_t rank = kScan.ranks[place];
+        const float fresh = kLevelBits + kRankBits * static_cast<float>(rank) +
+                            kBeyondBits * static_cast<float>(std::max(rank, end) - end);
+        const float error = (1 - sign * per_half_step * static_cast<float>(errors[place])) / kBitPrice;
+        const float worth = kCureBits * std::min(sign * help, 1.0F) + kSpareBits * std::min(sign * help, kSpareMax);
+        costs[kHalf * u + v] = (had < 0 ? kHopeless : had > 0 ? kLargerBits : fresh) + error - worth;
       }
     }
     const auto found = static_cast<int>(std::ranges::min_element(costs) - costs.begin());
-    const float cost = costs[found] + (coded ? 0 : opening_bits);
-    const int u = found / kHalf, v = found % kHalf;
-    if (cost < best.cost) best = {cost, index, whole, kSide * u + v, gain * across[u] * down[v] > 0 ? 1 : -1};
-  };
-  const auto transform = [&](auto kernel, int index) {
-    kernel(&source[first_sample_of(index)], &pixels[first_sample_of(index)], kNoEstimator, errors.data());
-  };
-  const Kernels& kernels = canvas.kernels();
-  const int right = fault.last % kSide;
-  const int bottom = fault.last / kSide;
-  if (colour) {
-    transform(kernels.transform_pair, kBlue);
-    weigh(kBlue + right / kHalf, false, 0);
-  } else {
-    if (!block.split) {
-      transform(kernels.transform_whole, 0);
-      weigh(0, true, 0);
-    }
-    if (block.split || (block.coded & kBrightnessBlocks) == 0) {
-      for (int row = std::max(0, bottom + 1 - kPatchHeight) / kHalf; row <= bottom / kHalf; ++row) {
-        transform(kernels.transform_pair, 2 * row);
-        for (int column = std::max(0, right + 1 - kPatchWidth) / kHalf; column <= right / kHalf; ++column)
-          weigh(2 * row + column, false, block.split ? K(GO1,3) : K(GO2,2));
-      }
-    }
+    const float bits = costs[found] + (coded || whole ? 0 : kQuarterBits);
+    const int u = found / kHalf;
+    const int v = found % kHalf;
+    if (bits < best_.bits) best_ = {bits, index, whole, kSide * u + v, scale * across[u] * down[v] > 0 ? 1 : -1};
   }
 
+  const Kernels& kernels_;
+  const Pixels& source_;
+  Fault fault_;
+  const Trial& trial_;
+  const Residual& residual_;
+  bool colour_;
+  float step_;
+  alignas(32) std::array<int16_t, kPairSamples> errors_{};  // the transform of what the levels leave
+  Choice best_;
+};
+
+}  // namespace
+
+void add_mending_level(const Canvas& canvas, const Pixels& source, Fault fault, Trial& trial, Residual& residual) {
+  const Choice best = Search(canvas, source, fault, trial, residual).best();
+  if (best.change == 0) return;
+  Macroblock& block = trial.block;
   const int first = first_sample_of(best.index);
-  if ((block.coded >> best.index & 1) == 0) {
-    // A pair is added as one, so the other of it must have zeros too.
-    const bool alone = (block.coded >> (best.index ^ 1) & 1) == 0;
-    for (int y = 0; y < kHalf; ++y) {
-      clear(&residual.levels[first + kSide * y], sizeof(int16_t) * kHalf);
-      if (alone) clear(&residual.levels[(first ^ kHalf) + kSide * y], sizeof(int16_t) * kHalf);
-    }
-    residual.ends[best.index] = 0;
+  // A pair is added as one, so the other of it must have zeros too, unless it has levels.
+  for (const int index : {best.index, best.index ^ 1}) {
+    if ((block.coded >> index & 1) != 0) continue;
+    for (int y = 0; y < kHalf; ++y)
+      clear(&residual.levels[first_sample_of(index) + kSide * y], sizeof(int16_t) * kHalf);
+    residual.ends[index] = 0;
   }
-  residual.levels[first + best.place] = static_cast<int16_t>(residual.levels[first + best.place] + best.change);
+  int16_t& level = residual.levels[first + best.place];
+  level = static_cast<int16_t>(level + best.change);
   residual.ends[best.index] = std::max<int>(residual.ends[best.index], kScan.ranks[best.place]);
   block.coded |= best.whole ? kBrightnessBlocks : 1U << best.index;
-  block.split = colour ? block.split : !best.whole;
-  block.finer = static_cast<uint8_t>(finer);
+  if (best.index < kBlue) block.split = !best.whole;
 }
 
 }  // namespace sidelink::media::blocks

@@ -12,8 +12,7 @@ struct Fault {
   int excess = 0;  // by which that is too large
 };
 
-// `pixels` are those that the block's levels give now. It leaves them as they are.
-void add_mending_level(const Canvas& canvas, const Pixels& source, const Pixels& pixels, Fault fault, int finer,
-                       Macroblock& block, Residual& residual);
+// The trial must have its row's own step. Its pixels are those that its levels give, and are left as they are.
+void add_mending_level(const Canvas& canvas, const Pixels& source, Fault fault, Trial& trial, Residual& residual);
 
 }  // namespace sidelink::media::blocks

@@ -5,11 +5,12 @@
 namespace sidelink::media::blocks {
 namespace {
 
-constexpr int kLongMove = 5;  // pixels
+// In pixels, across and down. A road's things move further sideways.
+constexpr std::array<std::pair<int, int>, 3> kMoves{{{8, 4}, {3, 1}, {1, 1}}};
 // These two keep a step short where the picture is flat, or has only one edge. The first is in bits.
-#define kDamping K(kDamping,0.05)
-#define kCouplingShare K(kCouplingShare,0.98)
-#define kStepLengthMax K(kStepLengthMax,63)
+constexpr float kDamping = 0.05F;
+constexpr float kCouplingShare = 0.98F;
+constexpr float kStepLengthMax = 63;
 
 }  // namespace
 
@@ -46,13 +47,12 @@ Motion search_far(const FarSearch& search, Motion start, std::span<const Motion>
     for (int y = -search.scanned; y <= search.scanned; ++y)
       for (int x = -search.scanned; x <= search.scanned; ++x)
         judge(column_of(middle) + x, row_of(middle) + y, 4 * search.move_cost);
-  for (const int length : {int(K(L0,0)), int(K(L1,8)), int(K(L2,3)), int(K(L3,1))}) { if (!length) continue;
+  for (const auto& [across, down] : kMoves) {
     for (int move = 0; move < search.moves; ++move) {
       const uint64_t from = best;
-      const int tall = length > 2 ? length * K(TALL,.5) : length;
-      for (const int change : {-1, 1}) {
-        judge(column_of(from) + change * length, row_of(from), search.move_cost);
-        judge(column_of(from), row_of(from) + change * tall, search.move_cost);
+      for (const int sign : {-1, 1}) {
+        judge(column_of(from) + sign * across, row_of(from), search.move_cost);
+        judge(column_of(from), row_of(from) + sign * down, search.move_cost);
       }
       if (best == from) break;
     }

@@ -5,33 +5,31 @@
 namespace sidelink::media::blocks {
 namespace {
 
-#define kBitPrice K(kBitPrice,.11)  // in squared steps
-
 // These are in steps, and rise with each diagonal. See Estimator for the first four, and Rounding for the
 // rest.
-#define kKnee K(kKnee,.65)
-constexpr std::array<float, kKinds> kKneeRises{0.025F, 0.035F, 0.035F};
-#define kSlope K(kSlope,0.35)
-#define kSteepMax K(kSteepMax,1.5)
-#define kLast K(kLast,.7)
-#define kLastRise K(kLastRise,.016)
-#define kFaint K(kFaint,.58)
-#define kFaintRise K(kFaintRise,0.01)
-#define kLarge K(kLarge,2)
-#define kBias K(kBias,.1)  // since a larger level has more bits
+constexpr float kKnee = 0.65F;
+constexpr std::array<float, kKinds> kKneeRises{0.02F, 0.035F, 0.035F};
+constexpr float kSlope = 0.35F;
+constexpr float kSteepMax = 1.5F;
+constexpr float kLast = 0.7F;
+constexpr float kLastRise = 0.016F;
+constexpr float kFaint = 0.58F;
+constexpr float kFaintRise = 0.01F;
+constexpr float kLarge = 2;
+constexpr float kBias = 0.1F;  // since a larger level has more bits
 
 // Guesses at bits: for a block's end, and for each place before it.
-#define kEndingBits K(kEndingBits,0.8)
-#define kEndingGroupBits K(kEndingGroupBits,1.2)
-#define kRankBits K(kRankBits,0.15)
-#define kSplitBits K(kSplitBits,4)
-#define kSavingBitsMin K(kSavingBitsMin,0.5)  // for a transform to be quantised at all
+constexpr float kEndingBits = 0.8F;
+constexpr float kEndingGroupBits = 1.2F;
+constexpr float kRankBits = 0.15F;
+constexpr float kSplitBits = 4;
+constexpr float kSavingBitsMin = 0.5F;  // for a transform to be quantised at all
 
 // The errors under which a whole transform is not tried, four small ones, and the colours' pair.
-#define kErrorBitsMin K(kErrorBitsMin,6)
-#define kDetailBitsMin K(kDetailBitsMin,110)
-#define kColourBitsMin K(kColourBitsMin,8)
-#define kColourErrorSure K(kColourErrorSure,500)  // squared. At a coarse step, tints would otherwise drift
+constexpr float kErrorBitsMin = 6;
+constexpr float kDetailBitsMin = 110;
+constexpr float kColourBitsMin = 8;
+constexpr float kColourErrorSure = 500;  // squared. At a coarse step, tints would otherwise drift
 
 // In the pixels' own scale, which is a quarter of the coefficients'.
 float squared_step(const Canvas& canvas, int finer, Kind kind) {
@@ -72,7 +70,7 @@ Quantiser::Quantiser(Canvas& canvas, const Effort& effort, int finer)
     for (int place = 0; place < kPairSamples; ++place) {
       const int diagonal = place / kSide + place % kHalf;
       scale.estimator.knees[place] =
-          static_cast<int16_t>(step * (kKnee + (kind == kWhole ? K(kKneeRise0,.02) : K(kKneeRise1,.035)) * static_cast<float>(diagonal)));
+          static_cast<int16_t>(step * (kKnee + kKneeRises[kind] * static_cast<float>(diagonal)));
     }
     scale.estimator.slope = static_cast<int16_t>(kSlope * step);
     scale.estimator.steep_max = static_cast<int16_t>(kSteepMax * step);

@@ -10,6 +10,7 @@
 namespace sidelink::media::blocks {
 
 inline constexpr float kHopeless = 1e30F;  // a cost
+inline constexpr float kBitPrice = 0.11F;  // in squared steps
 
 // One way to predict a macroblock.
 struct Trial {

@@ -54,7 +54,6 @@ class RangeWriter {
     return value;
   }
 
-  double bits() const { return 8.0 * size() + 64 - __builtin_log2(range_); }  //STAT
   size_t size() const { return next_ - first_; }
   // For when the bytes so far have been moved there.
   void move_to(uint8_t* first) {

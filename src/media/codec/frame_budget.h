@@ -18,10 +18,12 @@ struct FrameBudget {
   double ceiling = 0;  // what is left of the second's bytes. A frame that needs more is not sent
   double floor = 0;
   bool strict = false;  // every packet counts
+  bool firm = false;    // the limit is just what was asked for
   Grade finest = kFull;
   // A frame is made larger rather than coarser than this.
   int band_quantiser_max = 0;
-  int quantiser_max = 0;  // for the other tiles of a full frame
+  int quantiser_max = 0;           // for the other tiles of a full frame
+  int softest_quantiser_max = 0;  // for the band, once the rest has no more detail to give up
 };
 
 // The floor that the settings ask for, or a lower one if a real road in a picture of that size might be too

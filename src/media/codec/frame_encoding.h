@@ -3,8 +3,9 @@
 //
 // Every tile then passes one gate. It leaves once the tiles so far have no more than their part of the
 // frame's ceiling. So a frame that is too large is never finished, and has seldom begun to leave. A
-// tile also waits while the rest might take the frame over its limit, so that it can still be made coarser.
-// The smallest frames wait whole, so they are never over a limit that their coarsest tiles would keep.
+// tile also waits while the rest might take the frame over its limit, so that it can still be made coarser, or
+// else give way to the softest grade. A reduced frame with a firm limit waits whole, so it is never over a limit
+// that a true picture would keep. See journal/hard-ceiling.md.
 #pragma once
 
 #include <array>
@@ -71,6 +72,11 @@ class FrameEncoding {
   LaterTry try_later(size_t place, double spent, double doubt);  // `spent` may prove larger by `doubt`
   Result<Try> first_try(size_t place);
   Try fit(size_t place, Try attempt);
+  Coverage coverage() const;
+  void hand_over(std::vector<Try> held, const SourceFrame& header, const PieceSink& sink);
+  bool is_on_course(size_t place) const;
+  bool may_soften() const { return tools_.planner.grade() != kSoftest; }
+  void soften(size_t place);
   bool may_need_squeezing(std::span<const Try> held) const;
   void squeeze(std::span<Try> held);
 
@@ -80,6 +86,7 @@ class FrameEncoding {
   FramePlanner::Limits limits_;
   std::vector<TilePlan> tiles_;
   int planned_ = 0;  // the quantiser with which the tiles were expected to fit
+  std::vector<double> course_;  // the bytes that were then expected of the tiles up to each place
   double spent_ = 0;
   size_t bytes_sent_ = 0;
   int retries_ = 0;  // only the caller's thread makes them

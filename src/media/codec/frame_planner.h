@@ -59,6 +59,9 @@ class FramePlanner {
 
   std::vector<TilePlan> tiles_of(Grade grade, const Scene& scene, const FrameBudget& budget) const;
 
+  // For a plan that has proved too large. Its tiles from that place on give way to those of the softest grade.
+  void soften(std::vector<TilePlan>& plans, size_t first, const Scene& scene, const FrameBudget& budget);
+
   // The frame's quantiser for those tiles, which must be the plan that is sent.
   int settle(std::span<const TilePlan> tiles, const FrameBudget& budget);
 
@@ -72,6 +75,8 @@ class FramePlanner {
  private:
   static constexpr size_t kPlaces = 12;
 
+  void add_plans(std::span<const Tile> tiles, Grade grade, const Scene& scene, const FrameBudget& budget,
+                 std::vector<TilePlan>& plans) const;
   Grade finest_for_bytes(const Scene& scene, const FrameBudget& budget) const;
 
   // The logarithms of TilePlan::scales, for each grade and place.

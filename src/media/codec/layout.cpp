@@ -103,19 +103,21 @@ std::vector<Tile> cut_full(PictureSize size, Window band, Sending sending) {
   return tiles;
 }
 
-// From the top down.
-std::vector<Tile> cut_graded(PictureSize size, Span band, Grade grade) {
+// Those rows, from the top down.
+std::vector<Tile> cut_graded(PictureSize size, Span rows, Span band, Grade grade) {
   std::vector<Tile> tiles;
-  const auto add = [&](Span rows, int halvings) {
-    if (rows.first == rows.end) return;
-    Tile tile{window_of({0, size.width}, rows),
+  const auto add = [&](Span part, int halvings) {
+    if (part.first == part.end) return;
+    Tile tile{window_of({0, size.width}, part),
               halvings > 1 && size.height < kHalvedHeightMin ? halvings - 1 : halvings};
     while (tile.halvings > 0 && !check_size(tile.coded_size())) --tile.halvings;
     tiles.push_back(tile);
   };
-  add({0, band.first}, kHalvings[grade].above);
-  add(band, 0);
-  add({band.end, size.height}, kHalvings[grade].below);
+  const int first = std::clamp(band.first, rows.first, rows.end);
+  const int end = std::clamp(band.end, rows.first, rows.end);
+  add({rows.first, first}, kHalvings[grade].above);
+  add({first, end}, 0);
+  add({end, rows.end}, kHalvings[grade].below);
   return tiles;
 }
 
@@ -134,7 +136,28 @@ Window band_of(PictureSize size, HorizonRows horizon) {
 
 std::vector<Tile> cut_into_tiles(PictureSize size, Window band, Grade grade, Sending sending) {
   return grade == kFull ? cut_full(size, band, sending)
-                        : cut_graded(size, {band.y, band.y + band.height}, grade);
+                        : cut_graded(size, {0, size.height}, {band.y, bottom_of(band)}, grade);
+}
+
+std::vector<Tile> cut_softest(PictureSize size, Window band, std::span<const Tile> left) {
+  std::vector<Tile> tiles;
+  std::vector<Span> runs;  // of rows of which nothing has gone
+  std::vector<Tile> ordered(left.begin(), left.end());
+  std::ranges::stable_sort(ordered, {}, [](Tile tile) { return tile.window.y; });
+  for (const Tile tile : ordered) {
+    const Span rows{tile.window.y, bottom_of(tile.window)};
+    int width = 0;
+    for (const Tile beside : left) width += beside.window.y == rows.first ? beside.window.width : 0;
+    if (width < size.width)
+      tiles.push_back(tile);
+    else if (!runs.empty() && runs.back().end >= rows.first)
+      runs.back().end = rows.end;
+    else
+      runs.push_back(rows);
+  }
+  for (const Span rows : runs)
+    std::ranges::copy(cut_graded(size, rows, {band.y, bottom_of(band)}, kSoftest), std::back_inserter(tiles));
+  return tiles;
 }
 
 Coverage coverage_of(Window sharp, PictureSize size, Narrowing cause) {
@@ -146,7 +169,7 @@ Coverage coverage_of(Window sharp, PictureSize size, Narrowing cause) {
 void soften(Picture& picture, Window sharp) {
   Picture small;
   const Span rows{sharp.y / 2 * 2, (sharp.y + sharp.height + 1) / 2 * 2};
-  for (const Tile tile : cut_graded(picture.size(), rows, kSoftest)) {
+  for (const Tile tile : cut_graded(picture.size(), {0, picture.height()}, rows, kSoftest)) {
     if (tile.halvings == 0) continue;
     shrink(picture, tile, small);
     enlarge(small, tile, picture);

@@ -4,6 +4,7 @@
 // resolution. What stands below the band is near, and so large. What lies above it is overhead.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "media/picture/halving.h"
@@ -49,6 +50,9 @@ struct Sending {
 
 // In the order of sending. Their edges are those of macroblocks or of the picture.
 std::vector<Tile> cut_into_tiles(PictureSize size, Window band, Grade grade, Sending sending = {});
+
+// The same for the softest grade of what is left of a frame, once its other tiles have gone.
+std::vector<Tile> cut_softest(PictureSize size, Window band, std::span<const Tile> left);
 
 Coverage coverage_of(Window sharp, PictureSize size, Narrowing cause);
 

@@ -34,7 +34,7 @@ inline Strip shares() {
   const Strip size = smaller_8(limit, excess_8(add_8(limit, limit), mean_8(magnitude_8(across), Strip{})));
   const Strip taken =
       mean_8(smaller_8(magnitude_8(step), size), Strip{}) & at_most_8(bent, all_bytes(roughness));
-  const Strip wide = taken & at_most_8(unsigned_sum_8(bent, tilted), all_bytes(roughness * K(FLAT,.25) - K(FLAT0,1)));
+  const Strip wide = taken & at_most_8(unsigned_sum_8(bent, tilted), all_bytes(roughness / 4 - 1));
   // Of the step, a short slope takes 3/8 and 1/8 on each side, and a long one 7/16, 5/16, 3/16 and 1/16.
   const Strip far = pick(shares<3>(), wide);
   const Strip farthest = pick(shares<1>(), wide);

@@ -95,7 +95,6 @@ struct Edges {
   const uint8_t* limits;  // no larger step than half of this is taken out. It is at most 30
   int count;
 };
-inline constexpr int kCalmLimitMax = 15;
 
 // Pixels and coefficients are in rows of 16, which begin at multiples of 16 bytes. Coefficients are four
 // times those of an orthonormal DCT, and are transposed. A pair is two transforms of 8 side by side. A whole
@@ -133,10 +132,10 @@ struct Kernels {
   void (*add_whole)(const int16_t* levels, int step, int16_t* pixels);
   void (*add_pair)(const int16_t* levels, int step, int16_t* pixels);
 
-  // Edges that are more bent on their two sides than `roughness` are left alone.
+  // Edges that are more bent on their two sides than `roughness` are left alone. It is at least 4.
   void (*filter_above)(uint8_t* first, ptrdiff_t stride, const Edges& edges, int roughness);
   void (*filter_left_of)(uint8_t* first, ptrdiff_t stride, const Edges& edges, int roughness);
-  // The places are those of macroblocks, and the last is repeated likewise.
+  // The places are those of macroblocks, and the last is repeated likewise. The limit is at most 15.
   void (*calm)(uint8_t* first, ptrdiff_t stride, const int* places, int count, int limit);
 };
 
