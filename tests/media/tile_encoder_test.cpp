@@ -320,6 +320,50 @@ TEST(TileEncoder, NoFrameIsOverItsLimitIfATruePictureFitsUnderIt) {
   EXPECT_GT(near_the_limit, 30);
 }
 
+// Grain in those rows, but for the ones that the encoder samples to foresee its tiles' sizes.
+Picture with_unforeseen_grain(Picture picture, Window rows, int noise, SeededEntropy& entropy) {
+  const Picture grainy = spoilt(picture, 1, noise, entropy);
+  for (int y = rows.y; y < bottom_of(rows); ++y)
+    if (y % 8 != 0 && y % 8 != 2) std::copy_n(grainy.row(0, y), picture.width(), picture.row(0, y));
+  return picture;
+}
+
+// After some clean pictures comes one whose near road, sky or band takes many times what is expected.
+TEST(TileEncoder, NorIsALargerFrameThatMeetsGrainAfterItsFirstTiles) {
+  const Window band = band_of({}, {0.52, 0.52});
+  const Window below{0, static_cast<uint16_t>(bottom_of(band)), 1280,
+                     static_cast<uint16_t>(720 - bottom_of(band))};
+  const Window above{0, 0, 1280, band.y};
+  SeededEntropy entropy(1);
+  const auto pictures = road({});
+  std::vector<Picture> clean;
+  while (clean.size() < 6) clean.push_back(*pictures->read().value());
+  struct Case {
+    size_t limit;
+    Window rows;
+    int noise;
+  };
+  for (const auto [limit, rows, noise] : {Case{6'000, below, 70},
+                                          {7'700, below, 70},
+                                          {7'700, above, 120},
+                                          {12'000, above, 70},
+                                          {12'000, below, 70}}) {
+    SCOPED_TRACE(testing::Message() << limit << " bytes, from row " << rows.y);
+    TiledStream stream({}), twin({});
+    stream.horizon = twin.horizon = Horizon{0.5, 0.52};
+    stream.cause = Narrowing::kSharedChannel;
+    for (size_t n = 0; n < clean.size(); ++n) {
+      const Picture picture = n == 3 ? with_unforeseen_grain(clean[n], rows, noise, entropy) : clean[n];
+      ASSERT_LT(send(twin, picture, 100).bytes.size(), limit) << "a true picture fits";
+      const SentFrame frame = send(stream, picture, limit);
+      ASSERT_FALSE(frame.pieces.empty()) << n;
+      EXPECT_LE(frame.bytes.size(), limit) << n;
+      EXPECT_GT(psnr_db(picture, *stream.decode(frame).picture, band), 33) << n;
+      EXPECT_EQ(frame.pieces.back().coverage.whole(), limit > 8'000 && n < 3) << n;
+    }
+  }
+}
+
 // The grain comes and goes, so that the band's size cannot be foreseen.
 TEST(TileEncoder, ASmallFrameKeepsItsLimitWithoutBeingEncodedAgain) {
   SeededEntropy entropy(1);

@@ -30,7 +30,7 @@ class TiledStream {
     EncodeRequest request{capture_ += interval, audience.state(next_ - 1), horizon, area_max, await_rows};
     request.receivers.bytes_wanted = small_bytes;
     request.receivers.small = small_bytes != 0;
-    request.receivers.cause = small_bytes != 0 ? Narrowing::kLoss : Narrowing::kNone;
+    request.receivers.cause = small_bytes != 0 ? cause : Narrowing::kNone;
     request.receivers.skip_wanted = skip_wanted;
     request.receivers.whole_wanted = whole_wanted;
     request.receivers.least_bytes_per_s = least_bytes_per_s;
@@ -67,6 +67,7 @@ class TiledStream {
   std::optional<Horizon> horizon;
   double area_max = 1;
   RowWaiter await_rows;
+  Narrowing cause = Narrowing::kLoss;  // of small frames
   bool skip_wanted = false;
   bool whole_wanted = false;
   double least_bytes_per_s = 0;

@@ -27,9 +27,8 @@ void Canvas::begin(PictureSize size, Header header, const Basis& basis) {
 void Canvas::begin_row(int step) {
   row_steps_.push_back(step);
   for (int finer = 0; finer <= kFinerMax; ++finer)
-    steps_[finer] = {
-        level_step(step, finer),
-        level_step(header_.key ? step * kKeyColourStepEighths / 8 : step, finer)};
+    steps_[finer] = {level_step(step, finer),
+                     level_step(header_.key ? step * kKeyColourStepEighths / 8 : step, finer)};
 }
 
 // At an edge of the tile, the other border's first pixel stands in.

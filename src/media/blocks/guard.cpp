@@ -19,7 +19,9 @@ struct Rule {
   int error_max;  // of a patch's mean
 
   // A little more is let go in each round, since part of a patch may be in macroblocks that are already sent.
-  int sum_max(int round) const { return kPatchWidth * patch_height * (10 * error_max + 3 * std::min(round, kLenientRoundsMax)) / 10; }
+  int sum_max(int round) const {
+    return kPatchWidth * patch_height * (10 * error_max + 3 * std::min(round, kLenientRoundsMax)) / 10;
+  }
 
   Fault fault(const Levels& sums, int worst, int round) const {
     const auto* const found = std::find_if(sums.begin() + first, sums.begin() + end,

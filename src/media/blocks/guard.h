@@ -2,7 +2,8 @@
 // motorcycle for its bits. So no patch of that size may end much lighter or darker than the source has it,
 // also where it lies across macroblocks, and likewise for each colour.
 //
-// A patch that fails is given a level at a time (see mender.h). If that is not enough, the whole macroblock takes a finer step. See journal/small-things.md.
+// A patch that fails is given a level at a time (see mender.h). If that is not enough, the whole macroblock
+// takes a finer step. See journal/small-things.md.
 #pragma once
 
 #include <optional>

@@ -104,7 +104,8 @@ void LoopFilter::run(const Kernels& kernels, const Grid& grid, std::span<const i
     if (row == 0) continue;
     List rippled = one;
     for (int column = 0; column < grid.columns(); ++column)
-      rippled.add(ptrdiff_t{kSide} * column, static_cast<int>(grid.at({column, row - 1}).coded & kBrightnessBlocks));
+      rippled.add(ptrdiff_t{kSide} * column,
+                  static_cast<int>(grid.at({column, row - 1}).coded & kBrightnessBlocks));
     const Edges listed = rippled.finish();
     kernels.calm(corner_at(first, {0, row - 1}).brightness, first.stride, listed.places, listed.count,
                  strength_at(steps[row - 1]).calm);

@@ -1,5 +1,5 @@
-// Which of a finished tile's edges are smoothed and which macroblocks are calmed, and how strongly. Each row's
-// are listed with no branch, and a kernel then takes several at once.
+// Which of a finished tile's edges are smoothed and which macroblocks are calmed, and how strongly. Each
+// row's are listed with no branch, and a kernel then takes several at once.
 #pragma once
 
 #include <span>
@@ -11,7 +11,8 @@ namespace sidelink::media::blocks {
 class LoopFilter {
  public:
   // `steps` has one for each row of macroblocks.
-  void run(const Kernels& kernels, const Grid& grid, std::span<const int> steps, const Corner<uint8_t>& first);
+  void run(const Kernels& kernels, const Grid& grid, std::span<const int> steps,
+           const Corner<uint8_t>& first);
 
  private:
   std::vector<int> places_;

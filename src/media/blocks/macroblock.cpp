@@ -4,7 +4,7 @@ namespace sidelink::media::blocks {
 
 const Kernels& best_kernels() {
 #if defined(__x86_64__)
-  if (!K(NARROW,0) && __builtin_cpu_supports("avx2")) return kWideKernels;
+  if (__builtin_cpu_supports("avx2")) return kWideKernels;
 #endif
   return kNarrowKernels;
 }

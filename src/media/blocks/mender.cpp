@@ -54,7 +54,8 @@ struct Choice {
 
 class Search {
  public:
-  Search(const Canvas& canvas, const Pixels& source, Fault fault, const Trial& trial, const Residual& residual)
+  Search(const Canvas& canvas, const Pixels& source, Fault fault, const Trial& trial,
+         const Residual& residual)
       : kernels_(canvas.kernels()),
         source_(source),
         fault_(fault),
@@ -118,15 +119,22 @@ class Search {
         const float fresh = kLevelBits + kRankBits * static_cast<float>(rank) +
                             kBeyondBits * static_cast<float>(std::max(rank, end) - end);
         const float error = (1 - sign * per_half_step * static_cast<float>(errors[place])) / kBitPrice;
-        const float worth = kCureBits * std::min(sign * help, 1.0F) + kSpareBits * std::min(sign * help, kSpareMax);
+        const float worth =
+            kCureBits * std::min(sign * help, 1.0F) + kSpareBits * std::min(sign * help, kSpareMax);
         costs[kHalf * u + v] = (had < 0 ? kHopeless : had > 0 ? kLargerBits : fresh) + error - worth;
       }
     }
-    const auto found = static_cast<int>(std::ranges::min_element(costs) - costs.begin());
-    const float bits = costs[found] + (coded || whole ? 0 : kQuarterBits);
+    Frequencies cheapest;
+    cheapest.fill(kHopeless);
+    for (int u = 0; u < kHalf; ++u)
+      for (int v = 0; v < kHalf; ++v) cheapest[v] = std::min(cheapest[v], costs[kHalf * u + v]);
+    const float least = std::ranges::min(cheapest);
+    const float bits = least + (coded || whole ? 0 : kQuarterBits);
+    if (bits >= best_.bits) return;
+    const auto found = static_cast<int>(std::ranges::find(costs, least) - costs.begin());
     const int u = found / kHalf;
     const int v = found % kHalf;
-    if (bits < best_.bits) best_ = {bits, index, whole, kSide * u + v, scale * across[u] * down[v] > 0 ? 1 : -1};
+    best_ = {bits, index, whole, kSide * u + v, scale * across[u] * down[v] > 0 ? 1 : -1};
   }
 
   const Kernels& kernels_;
@@ -142,7 +150,8 @@ class Search {
 
 }  // namespace
 
-void add_mending_level(const Canvas& canvas, const Pixels& source, Fault fault, Trial& trial, Residual& residual) {
+void add_mending_level(const Canvas& canvas, const Pixels& source, Fault fault, Trial& trial,
+                       Residual& residual) {
   const Choice best = Search(canvas, source, fault, trial, residual).best();
   if (best.change == 0) return;
   Macroblock& block = trial.block;

@@ -1,5 +1,5 @@
-// Finds the one level that does most for a patch whose mean is off, against what it costs in bits and in error
-// elsewhere. See journal/small-things.md.
+// Finds the one level that does most for a patch whose mean is off, against what it costs in bits and in
+// error elsewhere. See journal/small-things.md.
 #pragma once
 
 #include "media/blocks/quantiser.h"
@@ -7,12 +7,14 @@
 namespace sidelink::media::blocks {
 
 struct Fault {
-  int last = 0;  // the sample at which the patch ends. It may begin in an earlier macroblock
-  int sum = 0;   // of its errors
+  int last = 0;    // the sample at which the patch ends. It may begin in an earlier macroblock
+  int sum = 0;     // of its errors
   int excess = 0;  // by which that is too large
 };
 
-// The trial must have its row's own step. Its pixels are those that its levels give, and are left as they are.
-void add_mending_level(const Canvas& canvas, const Pixels& source, Fault fault, Trial& trial, Residual& residual);
+// The trial must have its row's own step. Its pixels are those that its levels give, and are left as they
+// are.
+void add_mending_level(const Canvas& canvas, const Pixels& source, Fault fault, Trial& trial,
+                       Residual& residual);
 
 }  // namespace sidelink::media::blocks

@@ -111,8 +111,7 @@ void DifficultyMap::measure(const Picture& picture, const Picture* reference, in
       if (reference != nullptr)
         change = std::min<int>(change, grades[difference(pixels, earlier + x, width)]);
       const int predicted = (kDetailPercent * alone + (100 - kDetailPercent) * change + 50) / 100;
-      *block++ = {static_cast<uint8_t>(alone),
-                  static_cast<uint8_t>(predicted)};
+      *block++ = {static_cast<uint8_t>(alone), static_cast<uint8_t>(predicted)};
     }
   }
 }

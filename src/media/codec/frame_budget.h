@@ -22,7 +22,7 @@ struct FrameBudget {
   Grade finest = kFull;
   // A frame is made larger rather than coarser than this.
   int band_quantiser_max = 0;
-  int quantiser_max = 0;           // for the other tiles of a full frame
+  int quantiser_max = 0;          // for the other tiles of a full frame
   int softest_quantiser_max = 0;  // for the band, once the rest has no more detail to give up
 };
 

@@ -3,9 +3,9 @@
 //
 // Every tile then passes one gate. It leaves once the tiles so far have no more than their part of the
 // frame's ceiling. So a frame that is too large is never finished, and has seldom begun to leave. A
-// tile also waits while the rest might take the frame over its limit, so that it can still be made coarser, or
-// else give way to the softest grade. A reduced frame with a firm limit waits whole, so it is never over a limit
-// that a true picture would keep. See journal/hard-ceiling.md.
+// tile also waits while the rest might take the frame over its limit, so that it can still be made coarser,
+// or else give way to the softest grade. A reduced frame with a firm limit lets nothing go until the rest is
+// known to fit, so it is never over a limit that a true picture would keep. See journal/hard-ceiling.md.
 #pragma once
 
 #include <array>
@@ -77,7 +77,8 @@ class FrameEncoding {
   bool is_on_course(size_t place) const;
   bool may_soften() const { return tools_.planner.grade() != kSoftest; }
   void soften(size_t place);
-  bool may_need_squeezing(std::span<const Try> held) const;
+  bool may_need_squeezing(std::span<const Try> held);
+  double least_bytes_from(size_t place);  // it encodes them to be sure
   void squeeze(std::span<Try> held);
 
   EncodingTools& tools_;
@@ -85,7 +86,7 @@ class FrameEncoding {
   FramePlanner::Scene scene_;
   FramePlanner::Limits limits_;
   std::vector<TilePlan> tiles_;
-  int planned_ = 0;  // the quantiser with which the tiles were expected to fit
+  int planned_ = 0;             // the quantiser with which the tiles were expected to fit
   std::vector<double> course_;  // the bytes that were then expected of the tiles up to each place
   double spent_ = 0;
   size_t bytes_sent_ = 0;

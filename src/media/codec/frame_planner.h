@@ -59,8 +59,10 @@ class FramePlanner {
 
   std::vector<TilePlan> tiles_of(Grade grade, const Scene& scene, const FrameBudget& budget) const;
 
-  // For a plan that has proved too large. Its tiles from that place on give way to those of the softest grade.
-  void soften(std::vector<TilePlan>& plans, size_t first, const Scene& scene, const FrameBudget& budget);
+  // That plan, but that its tiles from that place on give way to those of the softest grade.
+  std::vector<TilePlan> softened(std::vector<TilePlan> plans, size_t first, const Scene& scene,
+                                 const FrameBudget& budget) const;
+  void fall_to_softest() { grade_ = kSoftest; }  // for when the last plan has proved too large
 
   // The frame's quantiser for those tiles, which must be the plan that is sent.
   int settle(std::span<const TilePlan> tiles, const FrameBudget& budget);

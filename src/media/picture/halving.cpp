@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <type_traits>
 
 namespace sidelink::media {
@@ -59,18 +60,29 @@ void shrink(const Picture& picture, Tile tile, Picture& small) {
   if (small.size() != tile.coded_size()) small = Picture(tile.coded_size());
   for_each_plane(tile, [&](auto factor, int plane, Window window) {
     const int width = small.width(plane);
-    Line<uint16_t> sums;
+    const int paired = window.width / 2;
+    Line<uint16_t> pairs;  // the sums of each two columns
     for (int y = 0; y < small.height(plane); ++y) {
-      std::fill_n(sums.begin(), window.width, 0);
-      for (int line = y * factor; line < (y + 1) * factor; ++line) {
-        const uint8_t* row = picture.row(plane, window.y + std::min(line, window.height - 1)) + window.x;
-        for (int x = 0; x < window.width; ++x) sums[x] += row[x];
+      std::array<const uint8_t*, factor> rows;
+      uint16_t last = 0;
+      for (int line = 0; line < factor; ++line) {
+        rows[line] = picture.row(plane, window.y + std::min(y * factor + line, window.height - 1)) + window.x;
+        last += 2 * rows[line][window.width - 1];
       }
-      std::fill(sums.begin() + window.width, sums.begin() + width * factor, sums[window.width - 1]);
+      for (int x = 0; x < paired; ++x) {
+        uint16_t sum = 0;
+        for (const uint8_t* row : rows) {
+          uint16_t both = 0;
+          std::memcpy(&both, row + sizeof both * x, sizeof both);
+          sum += (both & 255) + (both >> 8);
+        }
+        pairs[x] = sum;
+      }
+      std::fill(pairs.begin() + paired, pairs.begin() + width * factor / 2, last);
       uint8_t* means = small.row(plane, y);
       for (int x = 0; x < width; ++x) {
         uint16_t sum = factor * factor / 2;
-        for (int phase = 0; phase < factor; ++phase) sum += sums[x * factor + phase];
+        for (int phase = 0; phase < factor / 2; ++phase) sum += pairs[x * (factor / 2) + phase];
         means[x] = static_cast<uint8_t>(sum / (factor * factor));
       }
     }

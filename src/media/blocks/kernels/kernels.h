@@ -87,8 +87,8 @@ struct Rounded {
   int surplus;  // by how much the coefficients with levels are more than faint, in all
 };
 
-// Edges between blocks, each eight pixels long. A kernel takes up to kEdgesAtOnce, so the last must be repeated
-// to fill those, and it reads 16 limits.
+// Edges between blocks, each eight pixels long. A kernel takes up to kEdgesAtOnce, so the last must be
+// repeated to fill those, and it reads 16 limits.
 inline constexpr int kEdgesAtOnce = 4;
 struct Edges {
   const int* places;      // of the first pixel beyond each

@@ -97,8 +97,7 @@ inline void store_row(void* to, Lanes<kCount> row) {
 
 // scaled() multiplies by a fraction of 32768, and rounds. The zips take lanes of so many bits from the two
 // rows in turn, within each half. pick() takes the bytes that the second row numbers, within each half.
-// weigh() multiplies unsigned bytes by signed ones, and adds each pair. products() adds each pair too, into
-// lanes of 32 bits.
+// products() multiplies lanes, and adds each pair into a lane of 32 bits.
 #if defined(__SSSE3__)
 
 #define SIDELINK_NATIVE(name, x86, arm) SIDELINK_PAIRWISE(name, SIDELINK_X86(x86)(Native(a), Native(b)))
@@ -125,7 +124,6 @@ SIDELINK_NATIVE(zip_high_32, unpackhi_epi32, vzip2q_s32(int32x4_t(a), int32x4_t(
 SIDELINK_NATIVE(zip_low_64, unpacklo_epi64, vzip1q_s64(int64x2_t(a), int64x2_t(b)))
 SIDELINK_NATIVE(zip_high_64, unpackhi_epi64, vzip2q_s64(int64x2_t(a), int64x2_t(b)))
 SIDELINK_NATIVE(pick, shuffle_epi8, vqtbl1q_u8(uint8x16_t(a), uint8x16_t(b)))
-SIDELINK_NATIVE(weigh, maddubs_epi16, (a & 255) * (b << 8 >> 8) + Part(uint16x8_t(a) >> 8) * (b >> 8))
 SIDELINK_NATIVE(products, madd_epi16,
                 vpaddq_s32(vmull_s16(vget_low_s16(a), vget_low_s16(b)), vmull_high_s16(a, b)))
 SIDELINK_PAIRWISE(add_32, (WidePart(a) + WidePart(b)))
@@ -147,6 +145,51 @@ SIDELINK_NATIVE(zip_low_8, unpacklo_epi8, vzip1q_u8(uint8x16_t(a), uint8x16_t(b)
 SIDELINK_NATIVE(zip_high_8, unpackhi_epi8, vzip2q_u8(uint8x16_t(a), uint8x16_t(b)))
 
 inline Strip all_bytes(int value) { return {Part(BytePart{} + static_cast<uint8_t>(value))}; }
+
+// It weighs the bytes from each of the first eight of a half on, and gives their sum in that one's lane. No
+// sum may overflow.
+template <int kCount>
+class Taps {
+ public:
+#if defined(__SSSE3__)
+  explicit Taps(const int8_t* taps) {
+    for (int i = 0; i < kCount; i += 2)
+      pairs_[i / 2] = all<Strip>((taps[i] & 255) + 256 * taps[i + 1]).parts[0];
+  }
+
+  Strip weigh(Strip bytes) const {
+    Part sum{};
+    for (int i = 0; i < kCount; i += 2) {
+      Part places{};
+      for (int lane = 0; lane < kStripLanes; ++lane)
+        places[lane] = static_cast<int16_t>(0x100 + 0x101 * (i + lane % 8));
+      sum += Part(
+          SIDELINK_X86(maddubs_epi16)(Native(pick(bytes, Strip{places}).parts[0]), Native(pairs_[i / 2])));
+    }
+    return {sum};
+  }
+
+ private:
+  Part pairs_[kCount / 2];
+#else
+  explicit Taps(const int8_t* taps) {
+    for (int i = 0; i < kCount; ++i) taps_[i] = all<Strip>(taps[i]).parts[0];
+  }
+
+  Strip weigh(Strip bytes) const {
+    Part sum{};
+    for (int i = 0; i < kCount; ++i) {
+      const Part places =
+          Part{0, 1, 2, 3, 4, 5, 6, 7} + static_cast<int16_t>(i - 32768);  // the upper byte picks a zero
+      sum += pick(bytes, Strip{places}).parts[0] * taps_[i];
+    }
+    return {sum};
+  }
+
+ private:
+  Part taps_[kCount];
+#endif
+};
 
 // later_8() moves the bytes of each half up by so many places, and zeros come in.
 #if defined(__SSSE3__)
@@ -250,7 +293,8 @@ inline void store_pixels(uint8_t* low, uint8_t* high, Row row) { store_eights(lo
 // The same at as many places as a strip has room for, which are `offset` past those.
 inline Strip load_eights(uint8_t* const* places, ptrdiff_t offset) {
   Half halves[2]{};
-  for (int i = 0; i < 2 / kParts; ++i) halves[i] = load_eights(places[2 * i] + offset, places[2 * i + 1] + offset);
+  for (int i = 0; i < 2 / kParts; ++i)
+    halves[i] = load_eights(places[2 * i] + offset, places[2 * i + 1] + offset);
   return {joined(halves[0], halves[1]).parts[0]};
 }
 inline void store_eights(uint8_t* const* places, ptrdiff_t offset, Strip strip) {

@@ -28,18 +28,10 @@ inline void put(const int16_t* pixels, const Corner<uint8_t>& corner) {
 inline constexpr int8_t kTaps[2][4][4]{{{0, 64, 0, 0}, {-6, 56, 16, -2}, {-6, 38, 38, -6}, {-2, 16, 56, -6}},
                                        {{11, 42, 11, 0}, {5, 39, 20, 0}, {1, 31, 31, 1}, {0, 20, 39, 5}}};
 
-// For pick(): each pixel of a half with the next one, from so many pixels on.
-inline Half neighbours(int first) {
-  constexpr Half kFirst{0x100, 0x201, 0x302, 0x403, 0x504, 0x605, 0x706, 0x807};
-  return kFirst + static_cast<int16_t>(0x101 * first);
-}
-
 // A sharp one may overshoot the range of a pixel a little. That is cut off when it is put.
 inline void move_brightness(const uint8_t* first, ptrdiff_t stride, int right, int down, bool smooth,
                             int16_t* pixels) {
-  const int8_t* const across = kTaps[smooth][right];
-  const Strip weights[2]{all<Strip>((across[0] & 255) + 256 * across[1]),
-                         all<Strip>((across[2] & 255) + 256 * across[3])};
+  const Taps<4> across(kTaps[smooth][right]);
   Strip taps[4];
   for (int tap = 0; tap < 4; ++tap) taps[tap] = all<Strip>(256 * kTaps[smooth][down][tap]);
 #pragma GCC unroll 1
@@ -47,8 +39,7 @@ inline void move_brightness(const uint8_t* first, ptrdiff_t stride, int right, i
     auto next = [&, row = first + x - stride - 1]() mutable {
       const Strip bytes = load_halves(row, row + kHalf);
       row += stride;
-      return weigh(pick(bytes, repeated(neighbours(0))), weights[0]) +
-             weigh(pick(bytes, repeated(neighbours(2))), weights[1]);
+      return across.weigh(bytes);
     };
     Strip rows[4];
     for (int y = 0; y < 3; ++y) rows[y] = next();
@@ -64,11 +55,11 @@ inline void move_brightness(const uint8_t* first, ptrdiff_t stride, int right, i
 
 inline void move_colour(const uint8_t* blue, const uint8_t* red, ptrdiff_t stride, int right, int down,
                         int16_t* pixels) {
-  const Row weights = all(64 - 8 * right + 256 * 8 * right);
+  const int8_t weights[2]{static_cast<int8_t>(64 - 8 * right), static_cast<int8_t>(8 * right)};
+  const Taps<2> taps(weights);
   const auto across = [&](int y) {
-    return weigh(pick(joined(load_half(blue + y * stride), load_half(red + y * stride)),
-                      joined(neighbours(0), neighbours(0))),
-                 weights);
+    return each_part([&](Part bytes) { return taps.weigh({bytes}).parts[0]; },
+                     joined(load_half(blue + y * stride), load_half(red + y * stride)));
   };
   Row upper = across(0);
 #pragma GCC unroll 8
