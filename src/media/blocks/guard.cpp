@@ -7,7 +7,7 @@ namespace {
 
 constexpr int kUnguardedStepMax = 24;
 
-constexpr int kMendingsMax = 12;  // rounds, before the finer steps are tried
+constexpr int kMendingsMax = 16;  // rounds, before the next finer step is tried
 constexpr int kLenientRoundsMax = 9;
 
 // For the brightness or for the colours.
@@ -66,6 +66,7 @@ void Guard::add_levels(const Pixels& source, Place place, const Surroundings& ar
   const ErrorPlanes colours{planes_[1].turn_to(place), planes_[2].turn_to(place), planes_[1].stride()};
   const Pixels prediction = trial.pixels;
   Levels sums;
+  int mendings_left = kMendingsMax;
   for (int round = 0;; ++round) {
     reconstruct();
     const int faintest = kernels.sum_patches(source.data(), trial.pixels.data(), brightness, sums.data());
@@ -74,10 +75,10 @@ void Guard::add_levels(const Pixels& source, Place place, const Surroundings& ar
     const bool faint = faintest > kBrightness.sum_max(round);
     const bool pale = palest > kColours.sum_max(round);
     if (!faint && !pale) return;
-    if (round < kMendingsMax) {
+    if (mendings_left-- > 0) {
       for (const auto& [rule, worst] : {std::pair{kBrightness, faintest}, {kColours, palest}})
         if (worst > rule.sum_max(round))
-          add_mending_level(canvas_, source, rule.fault(sums, worst, round), trial, residual);
+          add_mending_level(canvas_, source, rule.fault(sums, worst, round), finer, trial, residual);
       trial.pixels = prediction;
       continue;
     }
@@ -86,6 +87,7 @@ void Guard::add_levels(const Pixels& source, Place place, const Surroundings& ar
     trial.pixels = prediction;
     trial.saving.reset();
     quantisers_[finer]->quantise(source, trial, around, residual);
+    mendings_left = kMendingsMax;
   }
 }
 

@@ -7,10 +7,13 @@
 namespace sidelink::media::blocks {
 namespace {
 
-// What it is worth to take away all of the excess, in bits. More helps the patches around it a little.
-constexpr float kCureBits = 14;
-constexpr float kSpareBits = 1;
+// A level is judged by its bits and error for each share of the excess that it takes away. Taking more than
+// all helps the patches around it a little.
+constexpr float kSpareWorth = 0.07F;
 constexpr float kSpareMax = 3;  // excesses
+// This is added to each level's bits, or one that costs next to nothing and helps no more would win.
+constexpr float kRoundBits = 5;
+constexpr float kWorthMin = 0.001F;
 
 // Guesses at bits: for a level where there is one already, for a new one, for each place before it and again
 // for each past its block's end, and for a quarter that had no levels.
@@ -45,8 +48,8 @@ Frequencies wave_sums(int length, int last, int count) {
 }
 
 struct Choice {
-  float bits = kHopeless;  // with its error, less its worth
-  int index = 0;           // of the block
+  float cost = kHopeless;
+  int index = 0;  // of the block
   bool whole = false;
   int place = 0;
   int change = 0;
@@ -54,7 +57,7 @@ struct Choice {
 
 class Search {
  public:
-  Search(const Canvas& canvas, const Pixels& source, Fault fault, const Trial& trial,
+  Search(const Canvas& canvas, const Pixels& source, Fault fault, int finer, const Trial& trial,
          const Residual& residual)
       : kernels_(canvas.kernels()),
         source_(source),
@@ -62,7 +65,7 @@ class Search {
         trial_(trial),
         residual_(residual),
         colour_(fault.last >= kColourFirst),
-        step_(static_cast<float>(canvas.step_of(0, colour_))) {}
+        step_(static_cast<float>(canvas.step_of(finer, colour_))) {}
 
   // Among the transforms that the patch touches, and that the macroblock has or could still take.
   Choice best() {
@@ -107,6 +110,7 @@ class Search {
     const int16_t* const errors = &errors_[first % kSide];
     const float scale = (fault_.sum > 0 ? step_ : -step_) / static_cast<float>(4 * fault_.excess);
     const float per_half_step = 2 / step_;
+    const float opening = kRoundBits + (coded || whole ? 0 : kQuarterBits);
     std::array<float, kLevels> costs;
     for (int u = 0; u < kHalf; ++u) {
 #pragma GCC unroll 1
@@ -120,8 +124,9 @@ class Search {
                             kBeyondBits * static_cast<float>(std::max(rank, end) - end);
         const float error = (1 - sign * per_half_step * static_cast<float>(errors[place])) / kBitPrice;
         const float worth =
-            kCureBits * std::min(sign * help, 1.0F) + kSpareBits * std::min(sign * help, kSpareMax);
-        costs[kHalf * u + v] = (had < 0 ? kHopeless : had > 0 ? kLargerBits : fresh) + error - worth;
+            kWorthMin + std::min(sign * help, 1.0F) + kSpareWorth * std::min(sign * help, kSpareMax);
+        costs[kHalf * u + v] =
+            had < 0 ? kHopeless : (opening + (had > 0 ? kLargerBits : fresh) + error) / worth;
       }
     }
     Frequencies cheapest;
@@ -129,12 +134,11 @@ class Search {
     for (int u = 0; u < kHalf; ++u)
       for (int v = 0; v < kHalf; ++v) cheapest[v] = std::min(cheapest[v], costs[kHalf * u + v]);
     const float least = std::ranges::min(cheapest);
-    const float bits = least + (coded || whole ? 0 : kQuarterBits);
-    if (bits >= best_.bits) return;
+    if (least >= best_.cost) return;
     const auto found = static_cast<int>(std::ranges::find(costs, least) - costs.begin());
     const int u = found / kHalf;
     const int v = found % kHalf;
-    best_ = {bits, index, whole, kSide * u + v, scale * across[u] * down[v] > 0 ? 1 : -1};
+    best_ = {least, index, whole, kSide * u + v, scale * across[u] * down[v] > 0 ? 1 : -1};
   }
 
   const Kernels& kernels_;
@@ -150,9 +154,9 @@ class Search {
 
 }  // namespace
 
-void add_mending_level(const Canvas& canvas, const Pixels& source, Fault fault, Trial& trial,
+void add_mending_level(const Canvas& canvas, const Pixels& source, Fault fault, int finer, Trial& trial,
                        Residual& residual) {
-  const Choice best = Search(canvas, source, fault, trial, residual).best();
+  const Choice best = Search(canvas, source, fault, finer, trial, residual).best();
   if (best.change == 0) return;
   Macroblock& block = trial.block;
   const int first = first_sample_of(best.index);
@@ -167,6 +171,7 @@ void add_mending_level(const Canvas& canvas, const Pixels& source, Fault fault, 
   level = static_cast<int16_t>(level + best.change);
   residual.ends[best.index] = std::max<int>(residual.ends[best.index], kScan.ranks[best.place]);
   block.coded |= best.whole ? kBrightnessBlocks : 1U << best.index;
+  block.finer = static_cast<uint8_t>(finer);
   if (best.index < kBlue) block.split = !best.whole;
 }
 

@@ -12,9 +12,8 @@ struct Fault {
   int excess = 0;  // by which that is too large
 };
 
-// The trial must have its row's own step. Its pixels are those that its levels give, and are left as they
-// are.
-void add_mending_level(const Canvas& canvas, const Pixels& source, Fault fault, Trial& trial,
+// The trial has levels of that step, or none. Its pixels are those that they give, and are left as they are.
+void add_mending_level(const Canvas& canvas, const Pixels& source, Fault fault, int finer, Trial& trial,
                        Residual& residual);
 
 }  // namespace sidelink::media::blocks
