@@ -32,6 +32,7 @@ struct Options {
   bool learns = false;
   int noise = 3;
   uint64_t seed = 1;
+  size_t bytes = 0;
   bool plain = false;
   std::string pictures;
 };
@@ -93,7 +94,8 @@ class Drive {
       if (!options_.learns) stream_.horizon = Horizon{0.5, horizon};
       users_.paint(picture, horizon);
       add_noise(picture);
-      const SentFrame frame = stream_.encode(picture, spell.small_bytes);
+      const SentFrame frame = stream_.encode(
+          picture, spell.small_bytes != 0 && options_.bytes != 0 ? options_.bytes : spell.small_bytes);
       if (frame.pieces.empty()) continue;
       const double packets = std::ceil(static_cast<double>(frame.bytes.size()) / kPacketVideoBytes);
       // The acknowledgement is one more packet that must get through.
@@ -172,6 +174,7 @@ int main(int count, char** words) {
   app.add_flag("--learn", options.learns,
                "The encoder is not told the horizon, and begins with no idea of it");
   app.add_option("--noise", options.noise, "Added to each sample, up to this much either way");
+  app.add_option("--bytes", options.bytes, "Ask for this size in every small frame; 300 gives the smallest");
   app.add_option("--seed", options.seed);
   app.add_flag("--plain", options.plain, "Look after the picture has been encoded again for an RTP player");
   app.add_option("--pictures", options.pictures, "Write the last picture of each spell here, as raw I420");
