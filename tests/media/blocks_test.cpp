@@ -359,6 +359,73 @@ TEST(Blocks, AFarMotorcycleShowsAndGoesAtTheCoarsestStepWhereverItStands) {
   }
 }
 
+// With half the promised contrast, it is barely over the guard's limit.
+TEST(Blocks, AFaintMotorcycleMostlyShowsToo) {
+  constexpr PictureSize kSize{64, 64};
+  Encoder encoder;
+  int shown = 0;
+  for (int n = 0; n < kSide * kSide; ++n) {
+    const auto each_pixel = [&](auto use) {
+      for (int i = 0; i < 28; ++i) use(22 + n % kSide + i % 4, 20 + n / kSide + i / 4);
+    };
+    Picture picture(kSize);
+    std::ranges::fill(picture.bytes(), 128);
+    each_pixel([&](int x, int y) { picture.row(0, y)[x] += 20; });
+    encoder.encode(Image(picture), kSize, {}, {149});
+    const Picture made = picture_of(encoder.reconstruct(), kSize);
+    int seen = 0;
+    each_pixel([&](int x, int y) { seen += made.row(0, y)[x] - 128; });
+    shown += seen > 28 * 12 ? 1 : 0;
+  }
+  EXPECT_GT(shown, kSide * kSide / 2);
+}
+
+// A level or two mend each patch that the noise happens to shift. Coding all of it would take three times as
+// much.
+TEST(Blocks, TheGuardTakesFewBytesForNoiseThatTheStepDrops) {
+  Picture noise({320, 160});
+  SeededEntropy(1).fill(noise.bytes());
+  for (uint8_t& sample : noise.bytes()) sample = static_cast<uint8_t>(88 + sample * 81 / 256);
+  EXPECT_LT(Encoder().encode(Image(noise), noise.size(), {}, {158}).size(), 1'500U);
+}
+
+// Each row of a picture of two macroblocks, after a kernel of the loop filter.
+std::vector<int> filtered_row(const Kernels& kernels, const std::vector<int>& row, bool calmed) {
+  Picture picture({2 * kSide, kSide});
+  for (int y = 0; y < kSide; ++y) std::ranges::copy(row, picture.row(0, y));
+  const std::array<int, kEdgesAtOnce> places{kSide, kSide, kSide, kSide};
+  std::array<uint8_t, kSide> limits{};
+  limits.fill(24);
+  if (calmed)
+    kernels.calm(picture.row(0, 0), picture.width(), places.data(), 1, 6);
+  else
+    kernels.filter_left_of(picture.row(0, 0), picture.width(), {places.data(), limits.data(), 1}, 27);
+  return {picture.row(0, 4), picture.row(0, 4) + picture.width()};
+}
+
+TEST(Blocks, TheLoopFilterTakesOutSmallStepsAndRipplesAndKeepsLargeOnes) {
+  const auto row_of = [](auto level_at) {
+    std::vector<int> row;
+    for (int x = 0; x < 2 * kSide; ++x) row.push_back(level_at(x));
+    return row;
+  };
+  for (const Kernels* kernels : all_kernels()) {
+    for (const int base : {0, 120, 245}) {
+      const auto sloped = filtered_row(*kernels, row_of([&](int x) { return base + x / kSide * 10; }), false);
+      EXPECT_TRUE(std::ranges::is_sorted(sloped));
+      EXPECT_LE(sloped[kSide] - sloped[kSide - 1], 2);
+      const auto calm = filtered_row(*kernels, row_of([&](int x) { return base + x / 2 % 2 * 6; }), true);
+      for (int x = kSide + 2; x < 2 * kSide - 2; ++x) EXPECT_NEAR(calm[x], base + 3, 1) << x;
+    }
+    for (const int height : {100, 255}) {
+      const auto edge = row_of([&](int x) { return x / kSide * height; });
+      const auto stripes = row_of([&](int x) { return x / 2 % 2 * height; });
+      EXPECT_EQ(filtered_row(*kernels, edge, false), edge);
+      EXPECT_EQ(filtered_row(*kernels, stripes, true), stripes);
+    }
+  }
+}
+
 TEST(Blocks, ARoadIsSharperThanInVp8WithAQuarterMoreBytes) {
   constexpr PictureSize kSize{1280, 720};
   const auto road = open_pictures("road", {kSize}).value();

@@ -364,6 +364,28 @@ TEST(TileEncoder, NorIsALargerFrameThatMeetsGrainAfterItsFirstTiles) {
   }
 }
 
+// As for the smallest frames above. Nothing is acknowledged, so that both have the same reference.
+TEST(TileEncoder, NorIsAReducedFrameOfAnySizeOnASharedChannel) {
+  SeededEntropy entropy(1);
+  const auto pictures = road({});
+  TiledStream stream({}), twin({});
+  stream.horizon = twin.horizon = Horizon{0.5, 0.52};
+  stream.cause = Narrowing::kSharedChannel;
+  int large = 0;
+  for (int n = 0; n < 24; ++n) {
+    const Picture picture =
+        with_unforeseen_grain(*pictures->read().value(), whole_of({}), 10 + n % 8 * 4, entropy);
+    const size_t least = twin.encode(picture, 100).bytes.size();
+    const size_t limit = std::max<size_t>(least + 20, 5'600);
+    const SentFrame frame = stream.encode(picture, limit);
+    if (frame.encoded.coverage.whole()) continue;
+    EXPECT_LE(frame.bytes.size(), limit) << n;
+    EXPECT_TRUE(stream.decode(frame).picture);
+    large += frame.bytes.size() > 4'000 ? 1 : 0;
+  }
+  EXPECT_GT(large, 12);
+}
+
 // The grain comes and goes, so that the band's size cannot be foreseen.
 TEST(TileEncoder, ASmallFrameKeepsItsLimitWithoutBeingEncodedAgain) {
   SeededEntropy entropy(1);

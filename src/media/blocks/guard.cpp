@@ -8,31 +8,47 @@ namespace {
 constexpr int kUnguardedStepMax = 24;
 
 constexpr int kMendingsMax = 16;  // rounds, before the next finer step is tried
-constexpr int kLenientRoundsMax = 9;
+
+// A little more is let go in each of the first rounds, since part of a patch may be in macroblocks that are
+// already sent. Errors are in tenths of a grey level, of a patch's mean.
+constexpr int kLenientRounds = 9;
+constexpr int kLeniency = 3;
+
+// A patch that is far over its limit is likely to be a thing that has been dropped, and a faint one would not
+// show with the limit's error. So the worst must end under it by twice what it was over, or by this.
+constexpr int kMarginMax = 60;
 
 // For the brightness or for the colours.
 struct Rule {
   int first;  // of its samples
   int end;
-  int side;
-  int patch_height;
-  int error_max;  // of a patch's mean
+  int area;  // of a patch
+  int error_max;
 
-  // A little more is let go in each round, since part of a patch may be in macroblocks that are already sent.
   int sum_max(int round) const {
-    return kPatchWidth * patch_height * (10 * error_max + 3 * std::min(round, kLenientRoundsMax)) / 10;
+    return area * (error_max + kLeniency * std::min(round, kLenientRounds)) / 10;
   }
 
-  Fault fault(const Levels& sums, int worst, int round) const {
+  // `worst` is the largest of the sums.
+  std::optional<Fault> fault(const Levels& sums, int worst, int round) const {
+    if (worst <= sum_max(round)) return std::nullopt;
     const auto* const found = std::find_if(sums.begin() + first, sums.begin() + end,
                                            [&](int sum) { return std::abs(sum) == worst; });
-    return {static_cast<int>(found - sums.begin()), *found, worst - sum_max(round)};
+    return Fault{static_cast<int>(found - sums.begin()), *found, worst - sum_max(round)};
+  }
+
+  // What is left of the first round's fault, with its margin.
+  std::optional<Fault> rest_of(Fault was, const Levels& sums, int round) const {
+    const int sum = sums[was.last];
+    const int excess = std::abs(sum) - sum_max(round) + std::min(2 * was.excess, area * kMarginMax / 10);
+    if (excess <= 0 || round >= kLenientRounds) return std::nullopt;
+    return Fault{was.last, sum, excess};
   }
 };
 
 // A road user of 40 grey levels must keep 20. Its surroundings and the loop filter take some of the rest.
-constexpr Rule kBrightness{0, kColourFirst, kSide, kPatchHeight, 11};
-constexpr Rule kColours{kColourFirst, kSamples, kHalf, kColourPatchHeight, 14};
+constexpr Rule kBrightness{0, kColourFirst, kPatchWidth* kPatchHeight, 105};
+constexpr Rule kColours{kColourFirst, kSamples, kPatchWidth* kColourPatchHeight, 140};
 
 }  // namespace
 
@@ -66,19 +82,21 @@ void Guard::add_levels(const Pixels& source, Place place, const Surroundings& ar
   const ErrorPlanes colours{planes_[1].turn_to(place), planes_[2].turn_to(place), planes_[1].stride()};
   const Pixels prediction = trial.pixels;
   Levels sums;
+  std::optional<Fault> first;
   int mendings_left = kMendingsMax;
   for (int round = 0;; ++round) {
     reconstruct();
     const int faintest = kernels.sum_patches(source.data(), trial.pixels.data(), brightness, sums.data());
     const int palest = kernels.sum_colour_patches(&source[kColourFirst], &trial.pixels[kColourFirst], colours,
                                                   &sums[kColourFirst]);
-    const bool faint = faintest > kBrightness.sum_max(round);
-    const bool pale = palest > kColours.sum_max(round);
+    std::optional<Fault> faint = kBrightness.fault(sums, faintest, round);
+    const std::optional<Fault> pale = kColours.fault(sums, palest, round);
+    if (round == 0) first = faint;
+    if (!faint && first) faint = kBrightness.rest_of(*first, sums, round);
     if (!faint && !pale) return;
     if (mendings_left-- > 0) {
-      for (const auto& [rule, worst] : {std::pair{kBrightness, faintest}, {kColours, palest}})
-        if (worst > rule.sum_max(round))
-          add_mending_level(canvas_, source, rule.fault(sums, worst, round), finer, trial, residual);
+      for (const std::optional<Fault>& fault : {faint, pale})
+        if (fault) add_mending_level(canvas_, source, *fault, finer, trial, residual);
       trial.pixels = prediction;
       continue;
     }

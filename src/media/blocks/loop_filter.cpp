@@ -5,6 +5,8 @@ namespace {
 
 // The filter grows with the step up to this one. A stronger one would blur a distant motorcycle.
 constexpr int kFilteredStepMax = 90;
+// Calming takes out differences up to this, in grey levels. A faint road user may have little more.
+constexpr int kCalmedMax = 6;
 // Predictions that are further apart than this, in quarters of a pixel, leave an edge even with no levels.
 constexpr int kAlikeMotionMax = 3;
 
@@ -17,7 +19,7 @@ struct Strength {
 
 constexpr Strength strength_at(int row_step) {
   const int step = std::min(row_step, kFilteredStepMax);
-  return {2 + step * 9 / 32, 1 + step / 5, 5 + step * 9 / 32, 1 + step / 8};
+  return {2 + step / 4, 1 + step / 5, 5 + step / 4, std::min(1 + step / 8, kCalmedMax)};
 }
 
 class List {
