@@ -34,7 +34,7 @@ These are the decisions that stand, at least in part. [Replaced decisions, revie
 ## Video
 
 - **Cameras:** [the way in](cameras.md); [evidence of life](liveness.md); [replays](replays.md); [footage that nothing was tuned on](held-out-cameras.md); [reports that understate](understated-reports.md); [what is refused](camera-refusals.md); [damage](camera-damage.md); [slip or lag](capture-clock.md); [passing H.264 through](pass-through.md); [encoding it again](h264-cameras.md); [sensors' counts](sensor-counts.md); [gates at the screens](gates-at-the-screens.md); [noise and print](noise-and-print.md).
-- **The codec:** [which codec](codec.md); [our own VP8](own-vp8.md); [a tile format of our own](own-format.md); [levels all at once](levels-at-once.md); [a step for each row](row-pace.md); [small things stay in sight](small-things.md); [tiles](tiles.md); [pieces](pieces.md); [small frames show the whole road](graded-pictures.md); [a car's own codec](own-codec.md).
+- **The codec:** [which codec](codec.md); [our own VP8](own-vp8.md); [a tile format of our own](own-format.md); [levels all at once](levels-at-once.md); [a step for each row](row-pace.md); [a frame's ceiling](hard-ceiling.md); [a filter that calms ripples](calm-filter.md); [small things stay in sight](small-things.md); [what sets the smallest frame](one-level-at-a-time.md); [tiles](tiles.md); [pieces](pieces.md); [small frames show the whole road](graded-pictures.md); [a car's own codec](own-codec.md).
 - **Displays:** [the display checks last](display-checks-last.md); [a screen that does not flash](flashes.md); [from sensor to screen](sensor-to-screen.md); [what a viewer can know](viewers-evidence.md); [video that nothing would label](unlabelled-video.md); [the player asks the time](player-asks-the-time.md); [the driver's record](driver-record.md).
 - **In the car:** [GStreamer's elements](gstreamer-elements.md); [one owner of a picture's age](one-age.md); [time without a view](time-of-a-view.md); [what an overlay needs](frame-annex.md).
 - **The car ahead:** [which car](car-ahead.md); [when to believe it](car-ahead-believed.md); [GNSS time](gnss-time.md); [blind corners](blind-corners.md); [dead ends and ordinary fixes](dead-ends.md); [corners in the lab](corners-in-the-lab.md).

@@ -2,7 +2,7 @@
 
 **Decision.** Each row of macroblocks may have its own step. A tile keeps the planned one until its rows so far say that it would miss the frame's limit or its floor. The smallest frames leave only when they are whole.
 
-**Status.** It stands.
+**Status.** It stands. The ceiling has since [become exact for larger reduced frames](hard-ceiling.md).
 
 ## The problem
 

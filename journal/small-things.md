@@ -2,7 +2,7 @@
 
 **Decision.** The encoder checks every patch of a far motorcycle's size in the road's band, and mends those whose mean is too far off. The coarsest step can then be coarser.
 
-**Status.** It stands.
+**Status.** It stands. A patch is now mended [one level at a time](one-level-at-a-time.md).
 
 ## The problem
 

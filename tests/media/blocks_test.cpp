@@ -159,7 +159,7 @@ TEST(Blocks, AnyTileHasTheSamePixelsOnEveryProcessor) {
         hash = mix(hash ^ pixel_hash(chain.keep(decoder.canvas())));
       }
     }
-    EXPECT_EQ(hash, 13383064895054574872U);
+    EXPECT_EQ(hash, 12232037081224767653U);
   }
 }
 

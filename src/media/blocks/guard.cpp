@@ -22,11 +22,12 @@ constexpr int kMarginMax = 60;
 struct Rule {
   int first;  // of its samples
   int end;
-  int area;  // of a patch
+  int patch_height;
   int error_max;
 
+  int area() const { return kPatchWidth * patch_height; }
   int sum_max(int round) const {
-    return area * (error_max + kLeniency * std::min(round, kLenientRounds)) / 10;
+    return area() * (error_max + kLeniency * std::min(round, kLenientRounds)) / 10;
   }
 
   // `worst` is the largest of the sums.
@@ -40,15 +41,15 @@ struct Rule {
   // What is left of the first round's fault, with its margin.
   std::optional<Fault> rest_of(Fault was, const Levels& sums, int round) const {
     const int sum = sums[was.last];
-    const int excess = std::abs(sum) - sum_max(round) + std::min(2 * was.excess, area * kMarginMax / 10);
+    const int excess = std::abs(sum) - sum_max(round) + std::min(2 * was.excess, area() * kMarginMax / 10);
     if (excess <= 0 || round >= kLenientRounds) return std::nullopt;
     return Fault{was.last, sum, excess};
   }
 };
 
 // A road user of 40 grey levels must keep 20. Its surroundings and the loop filter take some of the rest.
-constexpr Rule kBrightness{0, kColourFirst, kPatchWidth* kPatchHeight, 105};
-constexpr Rule kColours{kColourFirst, kSamples, kPatchWidth* kColourPatchHeight, 140};
+constexpr Rule kBrightness{0, kColourFirst, kPatchHeight, 105};
+constexpr Rule kColours{kColourFirst, kSamples, kColourPatchHeight, 140};
 
 }  // namespace
 

@@ -1,5 +1,5 @@
 // Finds the one level that does most for a patch whose mean is off, against what it costs in bits and in
-// error elsewhere. See journal/small-things.md.
+// error elsewhere. See journal/one-level-at-a-time.md.
 #pragma once
 
 #include "media/blocks/quantiser.h"

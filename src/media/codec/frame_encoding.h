@@ -75,6 +75,7 @@ class FrameEncoding {
   Coverage coverage() const;
   void hand_over(std::vector<Try> held, const SourceFrame& header, const PieceSink& sink);
   bool is_on_course(size_t place) const;
+  bool may_coarsen(std::span<const Try> held) const;
   bool may_soften() const { return tools_.planner.grade() != kSoftest; }
   void soften(size_t place);
   bool may_need_squeezing(std::span<const Try> held);
@@ -87,6 +88,7 @@ class FrameEncoding {
   FramePlanner::Limits limits_;
   std::vector<TilePlan> tiles_;
   int planned_ = 0;             // the quantiser with which the tiles were expected to fit
+  bool sharpens_ = false;       // that is finer than the last frame's, or than any picture needs
   std::vector<double> course_;  // the bytes that were then expected of the tiles up to each place
   double spent_ = 0;
   size_t bytes_sent_ = 0;
