@@ -146,6 +146,15 @@ TEST(Corners, MostDrawnDrivesAreShownInTimeAndHardlyAnyWrongly) {
   EXPECT_LE(wrong, 2);
 }
 
+// The first are gentle and slow, and the last three turn by over a right angle.
+TEST(DrawnCorners, AViewLastsThroughItsBend) {
+  for (const uint64_t seed : {190, 293, 434, 465, 526, 597, 688, 770, 288, 1469, 2640}) {
+    const CornerVerdict verdict = judge_corner(draw_corner(seed, {.corner_at_s = kDrawnCornerAt}));
+    EXPECT_TRUE(verdict.in_time) << seed;
+    EXPECT_FALSE(verdict.broken) << seed;
+  }
+}
+
 TEST(Following, TheLeaderIsKeptThroughABendHoweverFarAheadItIs) {
   for (const double gap : {30, 100, 180}) {
     Drive drive = at_bend();
@@ -155,6 +164,30 @@ TEST(Following, TheLeaderIsKeptThroughABendHoweverFarAheadItIs) {
     EXPECT_TRUE(verdict.picked_s) << gap;
     EXPECT_FALSE(verdict.dropped) << gap;
   }
+}
+
+// Of 300 drives with ordinary fixes.
+struct Picks {
+  Picks() {
+    for (uint64_t seed = 1; seed <= 300; ++seed) {
+      const FollowingVerdict verdict = judge_following(draw_following(seed, Gnss{}, false), 0);
+      quick += verdict.picked_s.value_or(INFINITY) <= 3.05 ? 1 : 0;
+      wrong += verdict.wrong ? 1 : 0;
+    }
+  }
+
+  int quick = 0;
+  int wrong = 0;
+};
+
+TEST(Following, OrdinaryFixesMostlyTellTheLeaderWithinThreeSeconds) {
+  const Picks picks;
+  EXPECT_GE(picks.quick, 240);
+  EXPECT_LE(picks.wrong, 2);
+}
+
+TEST(KnownBugOfFollowing, OrdinaryFixesTellTheLeaderWithinThreeSecondsInNineteenOfTwentyDrives) {
+  known_bug([] { EXPECT_GE(Picks().quick, 285); });
 }
 
 TEST(Following, ARoadsideCameraIsNeverTheCarAhead) {
