@@ -38,4 +38,5 @@ The last piece carries the frame's coverage, so a frame may begin whole and end 
 ## A picture that freezes
 
 The test of a frozen picture failed after the new filter, with one frame of 22.4 kB. The old code had the same fault, and passed by luck: with other lengths of road before the freeze it gave 24.6 and 26.7 kB.
-A frame could borrow 70% unless its step was 6 or less, but sharpening meets the sensor's noise at steps of 7 to 11 too. Now a frame that is finer than the last one borrows only a tenth, whatever its step.
+A frame could borrow 70% unless its step was 6 or less, but sharpening meets the sensor's noise at steps of 7 to 11 too. Now that step is 16, and the largest of 240 such frames has 18.1 kB. Real clips did not change.
+We first let no frame borrow that was finer than the last one, which still gave 24.8 kB: the size jumps at a step that stays.

@@ -257,12 +257,15 @@ TEST(TileEncoder, SkipsPicturesForAFullChannelButKeepsTheStreamGoing) {
 
 // Frames that borrow bytes bring the second near its ceiling, where pictures are skipped.
 TEST(TileEncoder, APictureThatFreezesBorrowsNoBytesToSharpenItself) {
-  const auto pictures = road({});
-  TiledStream stream({});
-  stream.horizon = Horizon{0.5, 0.52};
-  for (int n = 0; n < 20; ++n) send(stream, *pictures->read().value());
-  const Picture frozen = *pictures->read().value();
-  for (int n = 0; n < 60; ++n) EXPECT_LT(send(stream, frozen).bytes.size(), 22'000U) << n;
+  for (const auto& [moving, still] : {std::pair{20, 60}, {10, 15}, {30, 15}}) {
+    const auto pictures = road({});
+    TiledStream stream({});
+    if (moving == 20) stream.horizon = Horizon{0.5, 0.52};
+    for (int n = 0; n < moving; ++n) send(stream, *pictures->read().value());
+    const Picture frozen = *pictures->read().value();
+    for (int n = 0; n < still; ++n)
+      EXPECT_LT(send(stream, frozen).bytes.size(), 22'000U) << moving << ", " << n;
+  }
 }
 
 TEST(TileEncoder, RepeatedPicturesDoNotChangeTheRate) {

@@ -88,7 +88,6 @@ class FrameEncoding {
   FramePlanner::Limits limits_;
   std::vector<TilePlan> tiles_;
   int planned_ = 0;             // the quantiser with which the tiles were expected to fit
-  bool sharpens_ = false;       // that is finer than the last frame's, or than any picture needs
   std::vector<double> course_;  // the bytes that were then expected of the tiles up to each place
   double spent_ = 0;
   size_t bytes_sent_ = 0;

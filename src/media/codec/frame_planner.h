@@ -67,8 +67,7 @@ class FramePlanner {
   // The frame's quantiser for those tiles, which must be the plan that is sent.
   int settle(std::span<const TilePlan> tiles, const FrameBudget& budget);
 
-  int quantiser() const { return quantiser_last_; }  // that was last settled
-  Grade grade() const { return grade_; }             // of the last plan
+  Grade grade() const { return grade_; }  // of the last plan
   // Why the last plan is reduced, if it is.
   Narrowing cause() const { return cause_; }
 
