@@ -405,8 +405,8 @@ std::vector<int> filtered_row(const Kernels& kernels, const std::vector<int>& ro
 
 TEST(Blocks, TheLoopFilterTakesOutSmallStepsAndRipplesAndKeepsLargeOnes) {
   const auto row_of = [](auto level_at) {
-    std::vector<int> row;
-    for (int x = 0; x < 2 * kSide; ++x) row.push_back(level_at(x));
+    std::vector<int> row(size_t{2} * kSide);
+    for (int x = 0; x < 2 * kSide; ++x) row[x] = level_at(x);
     return row;
   };
   for (const Kernels* kernels : all_kernels()) {
