@@ -32,6 +32,23 @@ lower thresholds for levels, and a longer search by whole pixels that is begun l
 **NEON** has no instruction that weighs bytes in pairs, and imitating x86's took 11 instructions for a row of eight pixels. Picking each tap's pixels into lanes takes 8. `move_brightness()` went from 848 to 728 instructions,
 and the filter of 16 pixels of an edge from 308 and 208 to 241 and 179. Those are counts: no ARM64 processor has been timed.
 
+## The result, on the seven other clips
+
+| measure | result, with times and bytes over 0.7.0's |
+| --- | --- |
+| x264 `ultrafast`'s bytes over ours at 4, 2 and 1 Mbps | 2.18, 2.55, 3.03; they were 2.08, 2.5, 2.9 |
+| our bytes for the band's PSNR at 4, 2, 1 and 0.5 Mbps, with references 1 and 3 frames old | 68 and 65%, 66 and 62%, 69 and 64%, 60 and 59% |
+| encoding at 4 Mbps on the busy Xeon, with AVX2 and with SSSE3 | 0.89, 1.11; they were 0.92, 1.16 |
+| decoding, likewise | 1.01, 1.14; they were 1.02, 1.15 |
+| VMAF of every fifth picture at 4, 2 and 1 Mbps, and in four packets | 94.0, 90.9, 85.7, 65.2 against 91.9, 87.2, 77.7, 60.2 |
+
+VMAF is higher than 0.7.0's on every clip at every size. It is within 0.2 of the last format's in the mean, so most of this gain in PSNR does not show in it.
+With SSSE3 a reduced frame's first packet comes 0.2 to 0.6 ms later than 0.7.0's on the busy machine, as it did before.
+
+**The band where the grades differ.** At a rate where 0.7.0 reduces a picture and we keep it whole, our band can be the less sharp, while the rest is much sharper. We now reduce at 0.6 of the coarsest step in place of 0.7.
+On the tuning clips at nine rates and ages, that took the worst case from 147% of 0.7.0's bytes to 93%. Any threshold leaves such a rate for some clip: among the others, the winter road at 1 Mbps reads 130%, and the boulevard that had read 140% reads 71%.
+Favouring the band more at coarse steps gave it only 0.1 to 0.3 dB, and took as much from the whole picture.
+
 ## What lost
 
 We expected better predictions to be worth 5 to 10%, and richer contexts 3 to 5%. Neither was. Our guess is that the loop filter and the smooth prediction already take what overlapping would.

@@ -23,9 +23,10 @@ A reduced frame waits for its band anyway. Only the road below is unknown, and i
 | leave on the forecast | -0.45 | 0.83 | no |
 | hold the frame whole (3a3bd2a3) | +1.04 | 0.83 | yes |
 | encode the softest road first, to know its size | +0.53 | 0.88 | yes |
-| **the same, and `shrink()` sums pairs of columns** | +0.41 | 0.84 | yes |
+| the same, and `shrink()` sums pairs of columns | +0.41 | 0.84 | yes |
+| **the same, at the usual speed of search, for 1% of bytes** | +0.06 | 0.77 | yes |
 
-Nearly all of that 0.41 is one clip of the seven, whose sky is over a packet and used to leave alone. The others are level with 0.7.0. This machine was about twice as slow as an idle one.
+One clip of the seven has a sky of over a packet, which used to leave alone and now waits for the band. It adds about 0.3 ms to that mean. The busy machine was up to twice as slow as an idle one.
 
 - **Holding, with the road on the second thread,** would hide the wait. But the road is then planned before the band's size is known, so frames were 3% under their aim and 3 to 6% were encoded again. And a car with under four cores has no second thread.
 - **Dropping a frame that would be over** makes any ceiling hard. It turns a packet too many into a sure miss, so we did not build it.

@@ -36,7 +36,8 @@ a motorcycle of 20 grey levels that is mended just to an error of 11 has 9 left,
 
 We would not buy bytes with road users, promised or not, so we took the last row. The step then gains only 2% beyond 149, for 0.25 dB. The sky's coarsest step rose by a third too, which is 3.5% of the frame.
 
-@RESULT@
+In the end `far_cars --bytes 300` gives frames that are 5 to 7% smaller on four tuning clips, and 13% for the town. On four clips that were not tuned on they are 3 to 5% smaller, and keep as many faint road users as before, within 2 points either way or better.
+Their band is 0.2 to 0.3 dB less sharp. Frames that are asked for four packets have a band that is 0.37 dB sharper instead, which is 7% of bytes.
 
 **What stands in the way.** At the same step, the guard is a fifth of these frames, and no wider dead zone or higher price of a bit took them more than 4% further down: the guard puts back what the quantiser drops.
 It cannot tell a faint motorcycle from a faint branch. Much smaller frames need a narrower band, a looser limit, or something that knows what it is looking at.
