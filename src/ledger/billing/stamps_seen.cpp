@@ -330,14 +330,18 @@ Result<StampsSeen::Look> StampsSeen::look(const Layout& layout, Shard shard, con
                    std::min(short_day->value_or(kLastPlausibleDay), old_sums_.first_running_day()), ask);
 }
 
+Result<bool> StampsSeen::is_worth_a_look(const Layout& layout, Shard shard, const AskSite& ask) const {
+  if (!is_stamped(shards_[shard]) && !old_sums_.empty()) return true;
+  if (shards_[shard].stamps.empty()) return false;
+  return read_stamps(layout, shard, ask).map([&](const std::vector<Row>& stamps) {
+    return shows_a_loss(shard, stamps);
+  });
+}
+
 bool StampsSeen::shows_a_loss_elsewhere(const Layout& layout, Shard shard, const AskSite& ask,
                                         size_t threads) const {
   return !for_each_shard({}, threads, [&](Shard other) -> Result<> {
-    const auto misses_a_stamp = [&](const std::vector<Row>& stamps) { return shows_a_loss(other, stamps); };
-    if (other == shard ||
-        (shards_[other].stamps.empty() ? old_sums_.empty()
-                                       : read_stamps(layout, other, ask).map(misses_a_stamp) != true))
-      return {};
+    if (other == shard || is_worth_a_look(layout, other, ask) != true) return {};
     const Result<Look> closer = look(layout, other, ask);
     return closer && closer->unnoticed ? fail("one is enough") : Result<>();
   });

@@ -1,4 +1,5 @@
 // One home's side of a query.
+#include "base/quota.h"
 #include "ledger/query/bill.h"
 #include "ledger/query/copying.h"
 #include "ledger/query/day_lines.h"
@@ -74,7 +75,10 @@ void add_rests(std::vector<Answer::CarDay>& car_days, std::span<const Summary> r
 
 }  // namespace
 
-Result<Answer> answer_from(const RowSource& store, const Question& question) {
+Result<Answer> answer_from(const RowSource& all, const Question& question) {
+  const std::unique_ptr<RowSource> earlier =
+      question.live_apart && question.cut != Cut{} ? all.before(question.cut) : nullptr;
+  const RowSource& store = earlier ? *earlier : all;
   if (question.is_about_files()) return show_files(store, question);
   if (question.want == Question::Want::kStated) return answer_from_files(store, question);
   if (question.want == Question::Want::kLegs) return show_legs(store, question);
@@ -99,6 +103,7 @@ Result<Answer> answer_from(const RowSource& store, const Question& question) {
     return next_changing != changing.end() && of_one_leg(next_changing->key, key);
   };
   const RowVisitor visit = [&](const Row& row) {
+    give_way_now_and_then();
     if (!passes(question.filter, row)) return;
     if (question.want == Question::Want::kRows) {
       // Rows are large, so it pays to move them less often than the vector would.

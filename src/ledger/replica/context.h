@@ -103,6 +103,10 @@ class Context {
   // The lives of this file that may make up for an accepted loss, since a witness has had its say on them.
   std::vector<Incarnation> lives_witnessed() const;
 
+  void note_cut(Cut heard);  // one that is new takes the place of the last
+  bool cut_is_in_use() const { return cut() != Cut{} && now < std::max(cut_began_, cut_asked) + kCutIdleMax; }
+  Cut cut() const { return now < cut_began_ + kCutLife ? cuts_.back() : Cut{}; }
+
   uint64_t generation() const { return generation_; }
   Instant store_wake() const { return store_.next_wakeup(); }
 
@@ -136,6 +140,7 @@ class Context {
   std::function<WallTime(Instant)> wall = [](Instant) { return WallTime{}; };  // only for its hellos
   std::function<void(const Errand&)> errand_driver;
   Instant now = kLongAgo;
+  Instant cut_asked = kLongAgo;  // when a question last named one
   Counters counters;
   std::vector<Outgoing> outbox;
   std::deque<Message> loopback;  // to itself, as a home of what it accepted
@@ -176,6 +181,8 @@ class Context {
   uint64_t errands_sent_ = 0;
   size_t rows_waiting_ = 0;
   Instant failing_until_ = kLongAgo;
+  std::deque<Cut> cuts_{Cut{}};  // the last that it has heard of, the newest at the back
+  Instant cut_began_ = kLongAgo;
 };
 
 }  // namespace sidelink::ledger
