@@ -43,7 +43,8 @@ and the filter of 16 pixels of an edge from 308 and 208 to 241 and 179. Those ar
 | VMAF of every fifth picture at 4, 2 and 1 Mbps, and in four packets | 94.0, 90.9, 85.7, 65.2 against 91.9, 87.2, 77.7, 60.2 |
 
 VMAF is higher than 0.7.0's on every clip at every size. It is within 0.2 of the last format's in the mean, so most of this gain in PSNR does not show in it.
-With SSSE3 a reduced frame's first packet comes 0.2 to 0.6 ms later than 0.7.0's on the busy machine, as it did before.
+With SSSE3 the smallest frames' first packet comes 0.2 to 0.6 ms later than 0.7.0's on the busy machine, as it did before. That misses the 0.15 that we allowed.
+libFuzzer ran 22,000 scripts of damaged frames under ASan and UBSan, and found nothing. ARM64 gives the same bytes and pixels under emulation.
 
 **The band where the grades differ.** At a rate where 0.7.0 reduces a picture and we keep it whole, our band can be the less sharp, while the rest is much sharper. We now reduce at 0.6 of the coarsest step in place of 0.7.
 On the tuning clips at nine rates and ages, that took the worst case from 147% of 0.7.0's bytes to 93%. Any threshold leaves such a rate for some clip: among the others, the winter road at 1 Mbps reads 130%, and the boulevard that had read 140% reads 71%.

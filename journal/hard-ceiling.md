@@ -27,6 +27,7 @@ A reduced frame waits for its band anyway. Only the road below is unknown, and i
 | **the same, at the usual speed of search, for 1% of bytes** | +0.06 | 0.77 | yes |
 
 One clip of the seven has a sky of over a packet, which used to leave alone and now waits for the band. It adds about 0.3 ms to that mean. The busy machine was up to twice as slow as an idle one.
+On the seven clips that were not tuned on, the first packet is 0.09 to 0.13 ms later than 0.7.0's. **With SSSE3 it is 0.85 ms later, where it had been level:** that is the price of the proof on such a processor.
 
 - **Holding, with the road on the second thread,** would hide the wait. But the road is then planned before the band's size is known, so frames were 3% under their aim and 3 to 6% were encoded again. And a car with under four cores has no second thread.
 - **Dropping a frame that would be over** makes any ceiling hard. It turns a packet too many into a sure miss, so we did not build it.
