@@ -257,12 +257,15 @@ TEST(TileEncoder, SkipsPicturesForAFullChannelButKeepsTheStreamGoing) {
 
 // Frames that borrow bytes bring the second near its ceiling, where pictures are skipped.
 TEST(TileEncoder, APictureThatFreezesBorrowsNoBytesToSharpenItself) {
-  const auto pictures = road({});
-  TiledStream stream({});
-  stream.horizon = Horizon{0.5, 0.52};
-  for (int n = 0; n < 20; ++n) send(stream, *pictures->read().value());
-  const Picture frozen = *pictures->read().value();
-  for (int n = 0; n < 60; ++n) EXPECT_LT(send(stream, frozen).bytes.size(), 22'000U) << n;
+  for (const auto& [moving, still] : {std::pair{20, 60}, {10, 15}, {30, 15}}) {
+    const auto pictures = road({});
+    TiledStream stream({});
+    if (moving == 20) stream.horizon = Horizon{0.5, 0.52};
+    for (int n = 0; n < moving; ++n) send(stream, *pictures->read().value());
+    const Picture frozen = *pictures->read().value();
+    for (int n = 0; n < still; ++n)
+      EXPECT_LT(send(stream, frozen).bytes.size(), 22'000U) << moving << ", " << n;
+  }
 }
 
 TEST(TileEncoder, RepeatedPicturesDoNotChangeTheRate) {
@@ -318,6 +321,72 @@ TEST(TileEncoder, NoFrameIsOverItsLimitIfATruePictureFitsUnderIt) {
     near_the_limit += bytes > least ? 1 : 0;
   }
   EXPECT_GT(near_the_limit, 30);
+}
+
+// Grain in those rows, but for the ones that the encoder samples to foresee its tiles' sizes.
+Picture with_unforeseen_grain(Picture picture, Window rows, int noise, SeededEntropy& entropy) {
+  const Picture grainy = spoilt(picture, 1, noise, entropy);
+  for (int y = rows.y; y < bottom_of(rows); ++y)
+    if (y % 8 != 0 && y % 8 != 2) std::copy_n(grainy.row(0, y), picture.width(), picture.row(0, y));
+  return picture;
+}
+
+// After some clean pictures comes one whose near road, sky or band takes many times what is expected.
+TEST(TileEncoder, NorIsALargerFrameThatMeetsGrainAfterItsFirstTiles) {
+  const Window band = band_of({}, {0.52, 0.52});
+  const Window below{0, static_cast<uint16_t>(bottom_of(band)), 1280,
+                     static_cast<uint16_t>(720 - bottom_of(band))};
+  const Window above{0, 0, 1280, band.y};
+  SeededEntropy entropy(1);
+  const auto pictures = road({});
+  std::vector<Picture> clean;
+  while (clean.size() < 6) clean.push_back(*pictures->read().value());
+  struct Case {
+    size_t limit;
+    Window rows;
+    int noise;
+  };
+  for (const auto [limit, rows, noise] : {Case{6'000, below, 70},
+                                          {7'700, below, 70},
+                                          {7'700, above, 120},
+                                          {12'000, above, 70},
+                                          {12'000, below, 70}}) {
+    SCOPED_TRACE(testing::Message() << limit << " bytes, from row " << rows.y);
+    TiledStream stream({}), twin({});
+    stream.horizon = twin.horizon = Horizon{0.5, 0.52};
+    stream.cause = Narrowing::kSharedChannel;
+    for (size_t n = 0; n < clean.size(); ++n) {
+      const Picture picture = n == 3 ? with_unforeseen_grain(clean[n], rows, noise, entropy) : clean[n];
+      ASSERT_LT(send(twin, picture, 100).bytes.size(), limit) << "a true picture fits";
+      const SentFrame frame = send(stream, picture, limit);
+      ASSERT_FALSE(frame.pieces.empty()) << n;
+      EXPECT_LE(frame.bytes.size(), limit) << n;
+      EXPECT_GT(psnr_db(picture, *stream.decode(frame).picture, band), 33) << n;
+      EXPECT_EQ(frame.pieces.back().coverage.whole(), limit > 8'000 && n < 3) << n;
+    }
+  }
+}
+
+// As for the smallest frames above. Nothing is acknowledged, so that both have the same reference.
+TEST(TileEncoder, NorIsAReducedFrameOfAnySizeOnASharedChannel) {
+  SeededEntropy entropy(1);
+  const auto pictures = road({});
+  TiledStream stream({}), twin({});
+  stream.horizon = twin.horizon = Horizon{0.5, 0.52};
+  stream.cause = Narrowing::kSharedChannel;
+  int large = 0;
+  for (int n = 0; n < 24; ++n) {
+    const Picture picture =
+        with_unforeseen_grain(*pictures->read().value(), whole_of({}), 10 + n % 8 * 4, entropy);
+    const size_t least = twin.encode(picture, 100).bytes.size();
+    const size_t limit = std::max<size_t>(least + 20, 5'600);
+    const SentFrame frame = stream.encode(picture, limit);
+    if (frame.encoded.coverage.whole()) continue;
+    EXPECT_LE(frame.bytes.size(), limit) << n;
+    EXPECT_TRUE(stream.decode(frame).picture);
+    large += frame.bytes.size() > 4'000 ? 1 : 0;
+  }
+  EXPECT_GT(large, 12);
 }
 
 // The grain comes and goes, so that the band's size cannot be foreseen.

@@ -59,6 +59,11 @@ class FramePlanner {
 
   std::vector<TilePlan> tiles_of(Grade grade, const Scene& scene, const FrameBudget& budget) const;
 
+  // That plan, but that its tiles from that place on give way to those of the softest grade.
+  std::vector<TilePlan> softened(std::vector<TilePlan> plans, size_t first, const Scene& scene,
+                                 const FrameBudget& budget) const;
+  void fall_to_softest() { grade_ = kSoftest; }  // for when the last plan has proved too large
+
   // The frame's quantiser for those tiles, which must be the plan that is sent.
   int settle(std::span<const TilePlan> tiles, const FrameBudget& budget);
 
@@ -72,6 +77,8 @@ class FramePlanner {
  private:
   static constexpr size_t kPlaces = 12;
 
+  void add_plans(std::span<const Tile> tiles, Grade grade, const Scene& scene, const FrameBudget& budget,
+                 std::vector<TilePlan>& plans) const;
   Grade finest_for_bytes(const Scene& scene, const FrameBudget& budget) const;
 
   // The logarithms of TilePlan::scales, for each grade and place.
