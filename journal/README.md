@@ -11,7 +11,7 @@ These are the decisions that stand, at least in part. [Replaced decisions, revie
 - **Finding a loss:** [loss detection](loss-detection.md); [when to ask](when-to-ask.md); [one resend for each request](one-resend.md); [one scheduler for both paths](both-paths.md); [airtime](airtime.md).
 - **Buying a repair:** [which frames](pricing.md); [the price](market.md); [small frames](small-frames.md); [one price for both](one-price.md); [the price in a burst](freezes.md); [learning from repairs](journeys.md); [a least rate](simple-sender.md); [narrow streams](narrow-rescues.md); [smaller while it pays](smaller-while-it-pays.md); [long shots](long-shots.md).
 - **The path:** [two relays for each receiver](two-relays.md), in place of [one for each stream](repair-path.md); [rationed tries](rationed-tries.md); [failovers at the least rate](thin-failovers.md); [a state for each relay](relay-states.md); [clocks in doubt](clocks-in-doubt.md); [no second modem](two-modems.md); [rounds](rounds.md); [a crowded cell](overload.md); [each cell apart](cells-apart.md); [modems that sleep](sleeping-modems.md).
-- **The channel:** [taking turns](taking-turns.md); [a busy street](busy-street.md); [a fair queue](fair-queue.md); [whole claims](queue-of-claims.md); [short streams](short-streams.md); [joining](joining-step-by-step.md); [measured rates](measured-rates.md); [a radio with slots](nr-v2x.md); [true frames](true-frames.md); [a full channel](full-channel.md); [complaints](complaints.md); [colliding reservations](colliding-reservations.md); [judging a full channel](judging-a-full-channel.md).
+- **The channel:** [taking turns](taking-turns.md); [a busy street](busy-street.md); [a fair queue](fair-queue.md); [whole claims](queue-of-claims.md); [short streams](short-streams.md); [joining](joining-step-by-step.md); [measured rates](measured-rates.md); [a radio with slots](nr-v2x.md); [true frames](true-frames.md); [a full channel](full-channel.md); [complaints](complaints.md); [colliding reservations](colliding-reservations.md); [judging a full channel](judging-a-full-channel.md); [admitting by true size](admitting-by-true-size.md); [paced repairs](paced-repairs.md).
 - **Clocks:** [a shared clock](shared-clock.md); [a clock that nothing adjusts](slewed-clocks.md).
 
 ## Ledger
@@ -24,7 +24,7 @@ These are the decisions that stand, at least in part. [Replaced decisions, revie
 
 ## Security
 
-- **Frames and datagrams:** [only the sender makes a frame](frame-tags.md); [the first frame](whole-frames.md); [sealing](sealing.md); [cars that outsiders cannot follow](veil.md); [forged handshakes](forged-handshakes.md); [testing it](security-tests.md).
+- **Frames and datagrams:** [only the sender makes a frame](frame-tags.md); [the first frame](whole-frames.md); [sealing](sealing.md); [keys without tables](keys-without-tables.md); [cars that outsiders cannot follow](veil.md); [forged handshakes](forged-handshakes.md); [testing it](security-tests.md).
 - **Keys:** [revocations stand alone](revocations-stand-alone.md); [retired keys](retired-keys.md); [delivery](delivery.md); [asking at the start](asking-at-the-start.md); [merging at every visit](merging-at-every-visit.md); [thin streams ask too](thin-streams-ask.md); [renewals](renewals.md); [the signed city file and readers](signed-city-and-readers.md); [refusing old cars](old-cars.md); [asking for news](asking-for-news.md); [what an edition follows](what-an-edition-follows.md).
 
 ## Operating
@@ -34,14 +34,14 @@ These are the decisions that stand, at least in part. [Replaced decisions, revie
 ## Video
 
 - **Cameras:** [the way in](cameras.md); [evidence of life](liveness.md); [replays](replays.md); [footage that nothing was tuned on](held-out-cameras.md); [reports that understate](understated-reports.md); [what is refused](camera-refusals.md); [damage](camera-damage.md); [slip or lag](capture-clock.md); [passing H.264 through](pass-through.md); [encoding it again](h264-cameras.md); [sensors' counts](sensor-counts.md); [gates at the screens](gates-at-the-screens.md); [noise and print](noise-and-print.md).
-- **The codec:** [which codec](codec.md); [our own VP8](own-vp8.md); [a tile format of our own](own-format.md); [levels all at once](levels-at-once.md); [a step for each row](row-pace.md); [small things stay in sight](small-things.md); [tiles](tiles.md); [pieces](pieces.md); [small frames show the whole road](graded-pictures.md); [a car's own codec](own-codec.md).
+- **The codec:** [which codec](codec.md); [our own VP8](own-vp8.md); [a tile format of our own](own-format.md); [levels all at once](levels-at-once.md); [a step for each row](row-pace.md); [a frame's ceiling](hard-ceiling.md); [a filter that calms ripples](calm-filter.md); [small things stay in sight](small-things.md); [what sets the smallest frame](one-level-at-a-time.md); [tiles](tiles.md); [pieces](pieces.md); [small frames show the whole road](graded-pictures.md); [a car's own codec](own-codec.md).
 - **Displays:** [the display checks last](display-checks-last.md); [a screen that does not flash](flashes.md); [from sensor to screen](sensor-to-screen.md); [what a viewer can know](viewers-evidence.md); [video that nothing would label](unlabelled-video.md); [the player asks the time](player-asks-the-time.md); [the driver's record](driver-record.md).
 - **In the car:** [GStreamer's elements](gstreamer-elements.md); [one owner of a picture's age](one-age.md); [time without a view](time-of-a-view.md); [what an overlay needs](frame-annex.md).
 - **The car ahead:** [which car](car-ahead.md); [when to believe it](car-ahead-believed.md); [GNSS time](gnss-time.md); [blind corners](blind-corners.md); [dead ends and ordinary fixes](dead-ends.md); [corners in the lab](corners-in-the-lab.md).
 
 ## Processes
 
-- **Structure:** [around the cores](processes.md); [the event loop](event-loop.md); [a car's threads](car-threads.md); [what limits a relay](relay-capacity.md); [a relay's workers](relay-workers.md); [shedding whole streams](whole-streams.md); [what a datagram costs](relay-datagram-cost.md); [AF_XDP](af-xdp.md); [frames at one relay](frames-at-one-relay.md); [switches that are off](switches.md).
+- **Structure:** [around the cores](processes.md); [the event loop](event-loop.md); [a car's threads](car-threads.md); [what limits a relay](relay-capacity.md); [a relay's workers](relay-workers.md); [shedding whole streams](whole-streams.md); [a lobby for crowds](crowds-at-the-door.md); [what a datagram costs](relay-datagram-cost.md); [AF_XDP](af-xdp.md); [frames at one relay](frames-at-one-relay.md); [switches that are off](switches.md).
 - **Hardware:** [radios and modems](radios-and-modems.md); [named links](named-links.md); [a car's computer](car-computer.md).
 
 ## Lab

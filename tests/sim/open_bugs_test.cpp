@@ -195,15 +195,17 @@ TEST(KnownBugOfTheSearch, ALoneFastStreamOnSlotsHasNoRescues) {
   expect_known_breach_in_search(93000003781, "failover.rescues_stopped");
 }
 
+void expect_no_stall(const Scenario& scenario) {
+  const ScratchFolder folder;
+  ASSERT_TRUE(simulate(scenario, {folder / "out", 1}));
+  ASSERT_TRUE(check::judge(folder / "out", 1, [&](const check::Convoy& convoy) {
+    EXPECT_THAT(find_stalls(scenario, convoy), testing::IsEmpty()) << "seed " << scenario.seed;
+  }));
+}
+
 TEST(FoundSeed, AStreamAtTheLeastRateOnSlotsGetsRepairsOnceAllHasHealed) {
   Scenario scenario = random_scenario(77000000686);
-  for (uint64_t other = 1; other <= 12; scenario.seed = other++) {
-    const ScratchFolder folder;
-    ASSERT_TRUE(simulate(scenario, {folder / "out", 1}));
-    ASSERT_TRUE(check::judge(folder / "out", 1, [&](const check::Convoy& convoy) {
-      EXPECT_THAT(find_stalls(scenario, convoy), testing::IsEmpty()) << "seed " << scenario.seed;
-    }));
-  }
+  for (uint64_t other = 1; other <= 12; scenario.seed = other++) expect_no_stall(scenario);
 }
 
 TEST(ShortStreams, NoneWaitsWhileOnlyOneOtherIsOnTheAir) {
@@ -256,16 +258,7 @@ TEST(Pauses, TheCheckerDemandsNoFramesOfAViewingWithinOne) {
   expect_no_breach_in_search(857002164, "ledger.video_figures");
 }
 
-TEST(Invitations, ALateOneForAnEndedRunUnseatsNoViewer) {
-  const ScratchFolder folder;
-  const Scenario scenario = random_scenario(857001278);
-  ASSERT_TRUE(simulate(scenario, {folder / "out", 1}));
-  size_t stalls = 0;
-  ASSERT_TRUE(check::judge(folder / "out", 1, [&](const check::Convoy& convoy) {
-    stalls += find_stalls(scenario, convoy).size();
-  }));
-  EXPECT_EQ(stalls, 0);
-}
+TEST(Invitations, ALateOneForAnEndedRunUnseatsNoViewer) { expect_no_stall(random_scenario(857001278)); }
 
 // The lab charges up to twice `decode_ms` for a dense frame.
 TEST(DenseFrames, TheCheckerBlamesNoCarForAFrameThatTheLabDecodedSlowly) {
@@ -316,6 +309,33 @@ TEST(KnownBug, MostSeedsOfThatRoadHaveViewingsWithoutAFrame) {
   for (const check::Judgement& each : judged_seeds(scenario_from(kSwampedRoad), 4))
     without += each.summary["frames"]["viewings_without_a_frame"].get<int>();
   known_bug([&] { EXPECT_EQ(without, 0); });
+}
+
+// Each stream has three receivers that lose a quarter of the packets, and earns a repair every second or two.
+TEST(KnownBugOfJams, AReceiverGoesWithoutRescuesWhereBeaconsAloneFillTheChannel) {
+  expect_known_breach(R"(
+    duration_s = 12
+    video = {built_in = true, adaptive = true, capture_ms = 8, encode_ms = 6, decode_ms = 2.5}
+    direct.delay_ms = [0.3, 0.9]
+    convoys = [{count = 33, channel = 33, beacons = true, start_s = [0, 5], session_s = [6, 16]}])",
+                      "failover.rescues_stopped", 20);
+}
+
+TEST(KnownBugOfRoads, AStreamWaitsBesideRoomForAnElderThatCannotBegin) {
+  expect_known_breach(R"(
+    duration_s = 25
+    direct.delay_ms = [0.3, 0.9]
+    [[convoys]]
+    count = 16
+    receivers = 1
+    channel = 16
+    road_spacing_m = 150
+    road_speed_kmh = [60, 100]
+    beacons = true
+    start_s = [0, 3]
+    session_s = [4, 10]
+    idle_s = [1, 4])",
+                      "failover.waited_though_channel_had_room", 20);
 }
 
 // Three streams fill the channel as the radio goes out, and their viewers then leave.

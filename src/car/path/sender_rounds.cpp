@@ -62,7 +62,16 @@ bool SenderPath::call(SiteId site, Instant now) {
                                    seat.introduced ? std::nullopt : std::optional(peer.news.credential)});
   }
   is_due(now + kTryGap, now);
-  if (!link_.post({place(site), budget_}, message, now)) return false;
+  budget_.save_up(0, now);
+  if (!link_.post({place(site), budget_}, message, now)) {
+    // Credentials make it dear, and each frame's income would go to cheaper messages first. But a receiver
+    // that has never had a round needs its first credit more.
+    const auto dear = std::ranges::count_if(message.invitations, [&](const wire::Invitation& each) {
+      return each.credential && peers_.at(each.car).answered_until > 0;
+    });
+    budget_.save_up(dear * static_cast<int64_t>(wire::kCredentialBytes), now + 2 * kTryGap);
+    return false;
+  }
   for (const wire::Invitation& invitation : message.invitations) {
     Seat& seat = peers_.at(invitation.car).seats[site];
     seat.invited = std::min(seat.invited, now);

@@ -2,6 +2,7 @@
 
 #include <bitset>
 
+#include "base/quota.h"
 #include "ledger/sqlite/schema.h"
 
 namespace sidelink::ledger {
@@ -319,6 +320,7 @@ bool Runs::Reader::step(Cursor& cursor) {
     cursor = {*next};
   }
   if (cursor.offset == 0) {
+    give_way();
     cursor.bytes = runs_.bytes_of(cursor.head);
     cursor.row.key = cursor.head.first;
   }

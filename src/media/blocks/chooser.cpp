@@ -11,15 +11,15 @@ namespace {
 constexpr float kMeanBits = 8;  // for the one level that mends a prediction's mean
 
 // Each kind of search is made only if the best prediction costs more than so many bits.
-constexpr float kIntraBitsMin = 6;
+constexpr float kIntraBitsMin = 9;
 constexpr float kInheritedBitsMin = 20;
-constexpr float kSmoothBitsMin = 40;
-constexpr float kSlopesBitsMin = 35;
-constexpr float kLoneIntraBitsMin =
-    60;  // among neighbours that are not intra, but for every other macroblock
-constexpr float kFarBitsMin = 70;
+constexpr float kSmoothBitsMin = 60;
+constexpr float kSlopesBitsMin = 50;
+// Among neighbours that are not intra, but for every other macroblock.
+constexpr float kLoneIntraBitsMin = 60;
+constexpr float kFarBitsMin = 100;
 // And more than this share of the cheaper neighbour's, which is mostly the sensor's noise.
-constexpr float kInheritedShareMin = 0.8F;
+constexpr float kInheritedShareMin = 0.7F;
 constexpr float kSlopesShareMin = 0.9F;
 constexpr float kFarShareMin = 1.5F;
 
@@ -29,7 +29,7 @@ constexpr float kNextMoveBits = 2;
 constexpr float kFarMoveCost = 1.5F;  // in absolute error, as a share of the root of a bit's price
 
 // A rough cost misjudges an intra prediction, whose error is smooth. Up to this factor, a transform decides.
-constexpr float kIntraDoubt = 2;
+constexpr float kIntraDoubt = 1.8F;
 
 }  // namespace
 
