@@ -30,7 +30,7 @@ Result<DayFile> open_day_file(const fs::path& path) {
   struct stat status {};
   if (!*file || fstat(file->get(), &status) != 0) return failure_to_read();
   const auto read = [file](uint64_t offset, uint64_t count) -> Result<Bytes> {
-    give_way_under_quota();
+    give_way();
     Bytes bytes(count);
     size_t done = 0;
     while (done < count) {
