@@ -707,7 +707,6 @@ void Recovery::repair_next() {
   Progress& progress = progress_[shard];
   if (!context_.caught_up[shard] || progress.pulling != kNoSite) return;
   progress.may_pull_again = true;
-  // A home that is still missing writes must not make its peers send more.
   const bool hurries = lagging_[shard] && context_.now >= missed_at_ + kPatience;
   if ((context_.now < progress.compared + progress.rest && !hurries) || gives_way_to_cut(shard))
     return review(shard);

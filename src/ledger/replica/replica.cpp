@@ -231,7 +231,6 @@ void Replica::on_write(SiteIncarnation sender, const Write& packed, EpochNumbers
   if (!write->whole) context_.send(from, Unread{packed.id});
   if (context_.disk_behind()) {
     ++context_.counters.writes_shed;
-    for (const Row& row : write->rows) shed_.set(row.key.shard());
     return;
   }
   saved_since_record_ = true;
@@ -370,7 +369,7 @@ void Replica::review() {
   replace_file_if_safe();
   for (auto& [site, unpacker] : unpackers_) unpacker.forget_old(context_.now);
   roster_.note_silences();
-  recovery_.note_missed(roster_.left_out() | std::exchange(shed_, {}));
+  recovery_.note_missed(roster_.left_out());
   roster_.watch_those_without_shards();
   revived_elsewhere_ = roster_.revived_elsewhere();
   context_.copied &= !context_.ready();

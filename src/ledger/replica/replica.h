@@ -133,7 +133,6 @@ class Replica {
   std::map<SiteId, Vote> votes_;                    // only while outcomes are being collected
   std::set<std::pair<Shard, SiteId>> turned_away_;  // by a seal, and to be told where the shard goes
   std::map<SiteId, WriteUnpacker> unpackers_;
-  ShardSet shed_;  // writes of these, since the last review
   mutable std::atomic<Cut> cut_asked_{};
   ShardSet revived_elsewhere_;  // no query is answered for these
   Instant next_review_ = kLongAgo;
