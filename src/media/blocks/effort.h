@@ -18,10 +18,10 @@ struct Effort {
 
 // From 4, which tries the most, to 16. See journal/own-format.md for what each gains.
 constexpr Effort effort_at(int speed) {
-  if (speed > 14) return {1.5F, 1.6F, 2, 0, 1, 0, 4, 0, 1};
-  if (speed > 8) return {1, 1.2F, 4, 0, 2, 0, 2, 0, 1.1F};
-  if (speed > 6) return {0.4F, 0.7F, 6, 0, 2, 0, 1, 0, 1.3F};
-  return {0.25F, 0, 8, 7 * (6 - speed), 3, 2, 1, 1.4F, 2};
+  if (speed > 14) return {1.5F, 1.6F, 3, 0, 1, 0, 4, 0, 1};
+  if (speed > 8) return {1, 1.2F, 10, 0, 2, 0, 2, 0, 1.25F};
+  if (speed > 6) return {0.28F, 0.7F, 12, 0, 2, 0, 1, 0, 1.45F};
+  return {0.17F, 0, 12, 7 * (6 - speed), 3, 2, 1, 1.4F, 2};
 }
 
 }  // namespace sidelink::media::blocks

@@ -1,38 +1,55 @@
 #include "media/blocks/guard.h"
 
+#include "media/blocks/mender.h"
+
 namespace sidelink::media::blocks {
 namespace {
 
 constexpr int kUnguardedStepMax = 24;
 
-constexpr int kStress = 12;  // grey levels
-constexpr int kStressesMax = 6;
+constexpr int kMendingsMax = 16;  // rounds, before the next finer step is tried
+
+// A little more is let go in each of the first rounds, since part of a patch may be in macroblocks that are
+// already sent. Errors are in tenths of a grey level, of a patch's mean.
+constexpr int kLenientRounds = 9;
+constexpr int kLeniency = 3;
+
+// A patch that is far over its limit is likely to be a thing that has been dropped, and a faint one would not
+// show with the limit's error. So the worst must end under it by twice what it was over, or by this.
+constexpr int kMarginMax = 60;
 
 // For the brightness or for the colours.
 struct Rule {
   int first;  // of its samples
   int end;
-  int side;
   int patch_height;
-  int error_max;  // of a patch's mean
+  int error_max;
 
-  // A little more is let go in each round, since part of a patch may be in macroblocks that are already sent.
-  int sum_max(int round) const { return kPatchWidth * patch_height * (10 * error_max + 3 * round) / 10; }
+  int area() const { return kPatchWidth * patch_height; }
+  int sum_max(int round) const {
+    return area() * (error_max + kLeniency * std::min(round, kLenientRounds)) / 10;
+  }
 
-  // Moves the patch with that sum of errors further from its prediction.
-  void stress(const Levels& sums, int worst, Pixels& aim) const {
+  // `worst` is the largest of the sums.
+  std::optional<Fault> fault(const Levels& sums, int worst, int round) const {
+    if (worst <= sum_max(round)) return std::nullopt;
     const auto* const found = std::find_if(sums.begin() + first, sums.begin() + end,
                                            [&](int sum) { return std::abs(sum) == worst; });
-    const int last = static_cast<int>(found - sums.begin());
-    for (int y = 0; y < std::min(patch_height, (last - first) / kSide + 1); ++y)
-      for (int x = 0; x < std::min(kPatchWidth, last % side + 1); ++x)
-        aim[last - kSide * y - x] += *found > 0 ? kStress : -kStress;
+    return Fault{static_cast<int>(found - sums.begin()), *found, worst - sum_max(round)};
+  }
+
+  // What is left of the first round's fault, with its margin.
+  std::optional<Fault> rest_of(Fault was, const Levels& sums, int round) const {
+    const int sum = sums[was.last];
+    const int excess = std::abs(sum) - sum_max(round) + std::min(2 * was.excess, area() * kMarginMax / 10);
+    if (excess <= 0 || round >= kLenientRounds) return std::nullopt;
+    return Fault{was.last, sum, excess};
   }
 };
 
 // A road user of 40 grey levels must keep 20. Its surroundings and the loop filter take some of the rest.
-constexpr Rule kBrightness{0, kColourFirst, kSide, kPatchHeight, 11};
-constexpr Rule kColours{kColourFirst, kSamples, kHalf, kColourPatchHeight, 14};
+constexpr Rule kBrightness{0, kColourFirst, kPatchHeight, 105};
+constexpr Rule kColours{kColourFirst, kSamples, kColourPatchHeight, 140};
 
 }  // namespace
 
@@ -55,37 +72,41 @@ void Guard::follow_step() {
 void Guard::add_levels(const Pixels& source, Place place, const Surroundings& around, bool guarded,
                        Trial& trial, Residual& residual) {
   int finer = 0;
-  const auto quantise = [&](const Pixels& aim) {
-    quantisers_[finer]->quantise(aim, trial, around, residual);
+  const auto reconstruct = [&] {
     if (trial.block.coded != 0) canvas_.add_residual(trial.block, residual.levels, trial.pixels);
   };
-  if (!guards_ || !guarded) return quantise(source);
+  quantisers_[0]->quantise(source, trial, around, residual);
+  if (!guards_ || !guarded) return reconstruct();
 
   const Kernels& kernels = canvas_.kernels();
   const ErrorPlanes brightness{planes_[0].turn_to(place), nullptr, planes_[0].stride()};
   const ErrorPlanes colours{planes_[1].turn_to(place), planes_[2].turn_to(place), planes_[1].stride()};
   const Pixels prediction = trial.pixels;
-  Pixels aim;
   Levels sums;
-  quantise(source);
+  std::optional<Fault> first;
+  int mendings_left = kMendingsMax;
   for (int round = 0;; ++round) {
+    reconstruct();
     const int faintest = kernels.sum_patches(source.data(), trial.pixels.data(), brightness, sums.data());
     const int palest = kernels.sum_colour_patches(&source[kColourFirst], &trial.pixels[kColourFirst], colours,
                                                   &sums[kColourFirst]);
-    const bool faint = faintest > kBrightness.sum_max(round);
-    const bool pale = palest > kColours.sum_max(round);
-    if ((!faint && !pale) || finer == kFinerMax) return;
-    if (round == 0) aim = source;
-    if (round < kStressesMax) {
-      if (faint) kBrightness.stress(sums, faintest, aim);
-      if (pale) kColours.stress(sums, palest, aim);
-      trial.error = kernels.brightness_error(aim.data(), prediction.data()).squares;
-    } else if (!quantisers_[++finer]) {
-      quantisers_[finer].emplace(canvas_, effort_, finer);
+    std::optional<Fault> faint = kBrightness.fault(sums, faintest, round);
+    const std::optional<Fault> pale = kColours.fault(sums, palest, round);
+    if (round == 0) first = faint;
+    if (!faint && first) faint = kBrightness.rest_of(*first, sums, round);
+    if (!faint && !pale) return;
+    if (mendings_left-- > 0) {
+      for (const std::optional<Fault>& fault : {faint, pale})
+        if (fault) add_mending_level(canvas_, source, *fault, finer, trial, residual);
+      trial.pixels = prediction;
+      continue;
     }
+    if (finer == kFinerMax) return;
+    if (!quantisers_[++finer]) quantisers_[finer].emplace(canvas_, effort_, finer);
     trial.pixels = prediction;
     trial.saving.reset();
-    quantise(aim);
+    quantisers_[finer]->quantise(source, trial, around, residual);
+    mendings_left = kMendingsMax;
   }
 }
 

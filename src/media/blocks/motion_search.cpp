@@ -5,7 +5,8 @@
 namespace sidelink::media::blocks {
 namespace {
 
-constexpr int kLongMove = 5;  // pixels
+// In pixels, across and down. A road's things move further sideways.
+constexpr std::array<std::pair<int, int>, 3> kMoves{{{8, 4}, {3, 1}, {1, 1}}};
 // These two keep a step short where the picture is flat, or has only one edge. The first is in bits.
 constexpr float kDamping = 0.05F;
 constexpr float kCouplingShare = 0.98F;
@@ -46,12 +47,12 @@ Motion search_far(const FarSearch& search, Motion start, std::span<const Motion>
     for (int y = -search.scanned; y <= search.scanned; ++y)
       for (int x = -search.scanned; x <= search.scanned; ++x)
         judge(column_of(middle) + x, row_of(middle) + y, 4 * search.move_cost);
-  for (const int length : {kLongMove, 1}) {
+  for (const auto& [across, down] : kMoves) {
     for (int move = 0; move < search.moves; ++move) {
       const uint64_t from = best;
-      for (const int change : {-length, length}) {
-        judge(column_of(from) + change, row_of(from), search.move_cost);
-        judge(column_of(from), row_of(from) + change, search.move_cost);
+      for (const int sign : {-1, 1}) {
+        judge(column_of(from) + sign * across, row_of(from), search.move_cost);
+        judge(column_of(from), row_of(from) + sign * down, search.move_cost);
       }
       if (best == from) break;
     }

@@ -5,20 +5,18 @@
 namespace sidelink::media::blocks {
 namespace {
 
-constexpr float kBitPrice = 0.12F;  // in squared steps
-
 // These are in steps, and rise with each diagonal. See Estimator for the first four, and Rounding for the
 // rest.
-constexpr float kKnee = 0.67F;
-constexpr std::array<float, kKinds> kKneeRises{0.025F, 0.035F, 0.035F};
+constexpr float kKnee = 0.65F;
+constexpr std::array<float, kKinds> kKneeRises{0.02F, 0.035F, 0.035F};
 constexpr float kSlope = 0.35F;
 constexpr float kSteepMax = 1.5F;
-constexpr float kLast = 0.78F;
-constexpr float kLastRise = 0.02F;
-constexpr float kFaint = 0.6F;
+constexpr float kLast = 0.7F;
+constexpr float kLastRise = 0.016F;
+constexpr float kFaint = 0.58F;
 constexpr float kFaintRise = 0.01F;
 constexpr float kLarge = 2;
-constexpr float kBias = 0.12F;  // since a larger level has more bits
+constexpr float kBias = 0.1F;  // since a larger level has more bits
 
 // Guesses at bits: for a block's end, and for each place before it.
 constexpr float kEndingBits = 0.8F;
@@ -29,8 +27,8 @@ constexpr float kSavingBitsMin = 0.5F;  // for a transform to be quantised at al
 
 // The errors under which a whole transform is not tried, four small ones, and the colours' pair.
 constexpr float kErrorBitsMin = 6;
-constexpr float kDetailBitsMin = 90;
-constexpr float kColourBitsMin = 10;
+constexpr float kDetailBitsMin = 110;
+constexpr float kColourBitsMin = 8;
 constexpr float kColourErrorSure = 500;  // squared. At a coarse step, tints would otherwise drift
 
 // In the pixels' own scale, which is a quarter of the coefficients'.

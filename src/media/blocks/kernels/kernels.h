@@ -87,10 +87,13 @@ struct Rounded {
   int surplus;  // by how much the coefficients with levels are more than faint, in all
 };
 
-// The loop filter's limits, for the first and the second eight lines that cross an edge.
-struct EdgeLimits {
-  int16_t steps[2];  // it takes out no larger step than half of this
-  int16_t roughness;
+// Edges between blocks, each eight pixels long. A kernel takes up to kEdgesAtOnce, so the last must be
+// repeated to fill those, and it reads 16 limits.
+inline constexpr int kEdgesAtOnce = 4;
+struct Edges {
+  const int* places;      // of the first pixel beyond each
+  const uint8_t* limits;  // no larger step than half of this is taken out. It is at most 30
+  int count;
 };
 
 // Pixels and coefficients are in rows of 16, which begin at multiples of 16 bytes. Coefficients are four
@@ -129,9 +132,11 @@ struct Kernels {
   void (*add_whole)(const int16_t* levels, int step, int16_t* pixels);
   void (*add_pair)(const int16_t* levels, int step, int16_t* pixels);
 
-  // `low` and `high` are the first pixels beyond the edge, for each eight of its lines.
-  void (*filter_above)(uint8_t* low, uint8_t* high, ptrdiff_t stride, EdgeLimits limits);
-  void (*filter_left_of)(uint8_t* low, uint8_t* high, ptrdiff_t stride, EdgeLimits limits);
+  // Edges that are more bent on their two sides than `roughness` are left alone. It is at least 4.
+  void (*filter_above)(uint8_t* first, ptrdiff_t stride, const Edges& edges, int roughness);
+  void (*filter_left_of)(uint8_t* first, ptrdiff_t stride, const Edges& edges, int roughness);
+  // The places are those of macroblocks, and the last is repeated likewise. The limit is at most 15.
+  void (*calm)(uint8_t* first, ptrdiff_t stride, const int* places, int count, int limit);
 };
 
 extern const Kernels kNarrowKernels;  // for SSSE3 or NEON

@@ -33,6 +33,8 @@ inline constexpr int kParts = 2;
 
 using Part = int16_t __attribute__((vector_size(32 / kParts)));
 using WidePart = int32_t __attribute__((vector_size(32 / kParts)));
+using BytePart = uint8_t __attribute__((vector_size(32 / kParts)));
+using SignedBytePart = int8_t __attribute__((vector_size(32 / kParts)));
 
 template <int kCount>
 struct Lanes {
@@ -60,6 +62,8 @@ SIDELINK_PAIRWISE(operator+, (a + b))
 SIDELINK_PAIRWISE(operator-, (a - b))
 SIDELINK_PAIRWISE(operator*, (a * b))
 SIDELINK_PAIRWISE(operator&, (a & b))
+SIDELINK_PAIRWISE(operator^, (a ^ b))
+SIDELINK_PAIRWISE(unless, (~a & b))
 SIDELINK_PAIRWISE(operator>, (a > b))  // all ones where it holds
 SIDELINK_PAIRWISE(smaller, (a < b ? a : b))
 SIDELINK_PAIRWISE(larger, (a > b ? a : b))
@@ -93,8 +97,7 @@ inline void store_row(void* to, Lanes<kCount> row) {
 
 // scaled() multiplies by a fraction of 32768, and rounds. The zips take lanes of so many bits from the two
 // rows in turn, within each half. pick() takes the bytes that the second row numbers, within each half.
-// weigh() multiplies unsigned bytes by signed ones, and adds each pair. products() adds each pair too, into
-// lanes of 32 bits.
+// products() multiplies lanes, and adds each pair into a lane of 32 bits.
 #if defined(__SSSE3__)
 
 #define SIDELINK_NATIVE(name, x86, arm) SIDELINK_PAIRWISE(name, SIDELINK_X86(x86)(Native(a), Native(b)))
@@ -121,10 +124,91 @@ SIDELINK_NATIVE(zip_high_32, unpackhi_epi32, vzip2q_s32(int32x4_t(a), int32x4_t(
 SIDELINK_NATIVE(zip_low_64, unpacklo_epi64, vzip1q_s64(int64x2_t(a), int64x2_t(b)))
 SIDELINK_NATIVE(zip_high_64, unpackhi_epi64, vzip2q_s64(int64x2_t(a), int64x2_t(b)))
 SIDELINK_NATIVE(pick, shuffle_epi8, vqtbl1q_u8(uint8x16_t(a), uint8x16_t(b)))
-SIDELINK_NATIVE(weigh, maddubs_epi16, (a & 255) * (b << 8 >> 8) + Part(uint16x8_t(a) >> 8) * (b >> 8))
 SIDELINK_NATIVE(products, madd_epi16,
                 vpaddq_s32(vmull_s16(vget_low_s16(a), vget_low_s16(b)), vmull_high_s16(a, b)))
 SIDELINK_PAIRWISE(add_32, (WidePart(a) + WidePart(b)))
+
+// These take each lane as two bytes. sum_8() and difference_8() saturate, and so do unsigned_sum_8() and
+// excess_8(), which have no sign. signed_like_8() needs a size of 0 wherever the second is 0.
+SIDELINK_PAIRWISE(add_8, (BytePart(a) + BytePart(b)))
+SIDELINK_PAIRWISE(subtract_8, (BytePart(a) - BytePart(b)))
+SIDELINK_PAIRWISE(over_8, (SignedBytePart(a) > SignedBytePart(b)))
+SIDELINK_PAIRWISE(at_most_8, (BytePart(a) <= BytePart(b)))
+SIDELINK_NATIVE(sum_8, adds_epi8, vqaddq_s8(int8x16_t(a), int8x16_t(b)))
+SIDELINK_NATIVE(difference_8, subs_epi8, vqsubq_s8(int8x16_t(a), int8x16_t(b)))
+SIDELINK_NATIVE(unsigned_sum_8, adds_epu8, vqaddq_u8(uint8x16_t(a), uint8x16_t(b)))
+SIDELINK_NATIVE(excess_8, subs_epu8, vqsubq_u8(uint8x16_t(a), uint8x16_t(b)))
+SIDELINK_NATIVE(smaller_8, min_epu8, vminq_u8(uint8x16_t(a), uint8x16_t(b)))
+SIDELINK_NATIVE(mean_8, avg_epu8, vrhaddq_u8(uint8x16_t(a), uint8x16_t(b)))
+SIDELINK_NATIVE(signed_like_8, sign_epi8, (int8x16_t(b) < 0 ? -int8x16_t(a) : int8x16_t(a)))
+SIDELINK_NATIVE(zip_low_8, unpacklo_epi8, vzip1q_u8(uint8x16_t(a), uint8x16_t(b)))
+SIDELINK_NATIVE(zip_high_8, unpackhi_epi8, vzip2q_u8(uint8x16_t(a), uint8x16_t(b)))
+
+inline Strip all_bytes(int value) { return {Part(BytePart{} + static_cast<uint8_t>(value))}; }
+
+// It weighs the bytes from each of the first eight of a half on, and gives their sum in that one's lane. No
+// sum may overflow.
+template <int kCount>
+class Taps {
+ public:
+#if defined(__SSSE3__)
+  explicit Taps(const int8_t* taps) {
+    for (int i = 0; i < kCount; i += 2)
+      pairs_[i / 2] = all<Strip>((taps[i] & 255) + 256 * taps[i + 1]).parts[0];
+  }
+
+  Strip weigh(Strip bytes) const {
+    Part sum{};
+    for (int i = 0; i < kCount; i += 2) {
+      Part places{};
+      for (int lane = 0; lane < kStripLanes; ++lane)
+        places[lane] = static_cast<int16_t>(0x100 + 0x101 * (i + lane % 8));
+      sum += Part(
+          SIDELINK_X86(maddubs_epi16)(Native(pick(bytes, Strip{places}).parts[0]), Native(pairs_[i / 2])));
+    }
+    return {sum};
+  }
+
+ private:
+  Part pairs_[kCount / 2];
+#else
+  explicit Taps(const int8_t* taps) {
+    for (int i = 0; i < kCount; ++i) taps_[i] = all<Strip>(taps[i]).parts[0];
+  }
+
+  Strip weigh(Strip bytes) const {
+    Part sum{};
+    for (int i = 0; i < kCount; ++i) {
+      const Part places =
+          Part{0, 1, 2, 3, 4, 5, 6, 7} + static_cast<int16_t>(i - 32768);  // the upper byte picks a zero
+      sum += pick(bytes, Strip{places}).parts[0] * taps_[i];
+    }
+    return {sum};
+  }
+
+ private:
+  Part taps_[kCount];
+#endif
+};
+
+// later_8() moves the bytes of each half up by so many places, and zeros come in.
+#if defined(__SSSE3__)
+inline Strip magnitude_8(Strip strip) { return {Part(SIDELINK_X86(abs_epi8)(Native(strip.parts[0])))}; }
+template <int kPlaces>
+inline Strip later_8(Strip strip) {
+#if defined(__AVX2__)
+  return {Part(_mm256_slli_si256(Native(strip.parts[0]), kPlaces))};
+#else
+  return {Part(_mm_slli_si128(Native(strip.parts[0]), kPlaces))};
+#endif
+}
+#else
+inline Strip magnitude_8(Strip strip) { return {Part(vabsq_s8(int8x16_t(strip.parts[0])))}; }
+template <int kPlaces>
+inline Strip later_8(Strip strip) {
+  return {Part(vextq_u8(uint8x16_t{}, uint8x16_t(strip.parts[0]), 16 - kPlaces))};
+}
+#endif
 
 #undef SIDELINK_NATIVE
 #undef SIDELINK_PAIRWISE
@@ -132,7 +216,7 @@ SIDELINK_PAIRWISE(add_32, (WidePart(a) + WidePart(b)))
 
 using Half = int16_t __attribute__((vector_size(16)));
 using HalfOf32 = int32_t __attribute__((vector_size(16)));
-using HalfOf64 = uint64_t __attribute__((vector_size(16)));
+using HalfOf64 = double __attribute__((vector_size(16)));  // which x86 moves to and from memory at once
 
 inline Half load_half(const void* from) {
   Half half;
@@ -191,18 +275,32 @@ inline Half narrowed(Row row) {
 inline Row load_pixels(const uint8_t* from) { return widened(load_half(from)); }
 inline void store_pixels(uint8_t* to, Row row) { store_half(to, narrowed(row)); }
 
-// Eight pixels at each place.
-inline Row load_pixels(const uint8_t* low, const uint8_t* high) {
-  uint64_t words[2];
+// Eight bytes at each place.
+inline Half load_eights(const uint8_t* low, const uint8_t* high) {
+  double words[2];
   std::memcpy(&words[0], low, 8);
   std::memcpy(&words[1], high, 8);
-  return widened(Half(HalfOf64{words[0], words[1]}));
+  return Half(HalfOf64{words[0], words[1]});
 }
-inline void store_pixels(uint8_t* low, uint8_t* high, Row row) {
-  const auto bytes = HalfOf64(narrowed(row));
-  const uint64_t words[2]{bytes[0], bytes[1]};
+inline void store_eights(uint8_t* low, uint8_t* high, Half bytes) {
+  const double words[2]{HalfOf64(bytes)[0], HalfOf64(bytes)[1]};
   std::memcpy(low, &words[0], 8);
   std::memcpy(high, &words[1], 8);
+}
+inline Row load_pixels(const uint8_t* low, const uint8_t* high) { return widened(load_eights(low, high)); }
+inline void store_pixels(uint8_t* low, uint8_t* high, Row row) { store_eights(low, high, narrowed(row)); }
+
+// The same at as many places as a strip has room for, which are `offset` past those.
+inline Strip load_eights(uint8_t* const* places, ptrdiff_t offset) {
+  Half halves[2]{};
+  for (int i = 0; i < 2 / kParts; ++i)
+    halves[i] = load_eights(places[2 * i] + offset, places[2 * i + 1] + offset);
+  return {joined(halves[0], halves[1]).parts[0]};
+}
+inline void store_eights(uint8_t* const* places, ptrdiff_t offset, Strip strip) {
+  const Row row{strip.parts[0]};
+  store_eights(places[0] + offset, places[1] + offset, low_half(row));
+  if constexpr (kParts == 1) store_eights(places[2] + offset, places[3] + offset, high_half(row));
 }
 
 // Divides by a power of 2, and rounds.
@@ -210,7 +308,6 @@ template <int kCount>
 inline Lanes<kCount> shrunk(Lanes<kCount> row, int bits) {
   return scaled(row, all<Lanes<kCount>>(32768 >> bits));
 }
-inline Row within(Row row, Row limit) { return larger(smaller(row, limit), Row{} - limit); }
 
 // Of lanes of 32 bits.
 template <int kCount>
