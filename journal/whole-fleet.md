@@ -12,7 +12,7 @@ The smallest cluster that can is one machine of six cores for each of the 30 rel
 
 ## The runs
 
-`bench/ledger/whole_fleet.py` ran three times, for 105 core-hours. Each relay had four cores, 13,336 cars that began new entries every 7 s, and a day of 13 million entries on its disk. Five regions lay 20 to 80 ms apart, with packets of 1,500 bytes.
+`bench/ledger/whole_fleet.py` ran three times, for about 100 core-hours. Each relay had four cores, 13,336 cars that began new entries every 7 s, and a day of 13 million entries on its disk. Five regions lay 20 to 80 ms apart, with packets of 1,500 bytes.
 In turn, one relay was away for 10 s, every link lost 0.1%, a region of six relays was cut off for 35 s, and a metro of three was cut off for good and its disks deleted. The cars used loopback and had one relay each. There was no video.
 
 The first run had cuts and numbered keys. The second, of 4015b121, had what the first had shown, and named the regions as failure domains. Its script asked for the last bill too late, so **it compared no car.** The third, of fbabf3a2, was shorter.
