@@ -41,6 +41,17 @@ TEST(FullChannel, AJamHasTwiceTheViewsAtHalfTheRateAndResendsGoOn) {
   EXPECT_LT(summary["channel"]["served_missed_share"].get<double>(), 0.15);
 }
 
+// Such frames are often lost, so the next are key frames, and a channel that is overfilled once stays so.
+TEST(FullChannel, AJamInADetailedSceneSparesTheBeacons) {
+  const auto summary = summary_of("detail = 2.6", "turns = true", kJam + "start_s = [0, 5]");
+  EXPECT_LT(summary["direct"]["beacon_loss"].get<double>(), 0.17);
+}
+
+TEST(FullChannel, ThinStreamsSpendWhatTheyEarnOnRepairs) {
+  const auto summary = summary_of("detail = 1", "turns = true", kJam + "start_s = [0, 2]");
+  EXPECT_GT(summary["cellular"]["repair_share"].get<double>(), 0.028);
+}
+
 TEST(FullChannel, AnUrgentViewDoesNotWaitInAJam) {
   const auto frames = summary_of(
       "detail = 1", "turns = true",

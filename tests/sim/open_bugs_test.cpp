@@ -311,6 +311,33 @@ TEST(KnownBug, MostSeedsOfThatRoadHaveViewingsWithoutAFrame) {
   known_bug([&] { EXPECT_EQ(without, 0); });
 }
 
+// Each stream has three receivers that lose a quarter of the packets, and earns a repair every second or two.
+TEST(KnownBugOfJams, AReceiverGoesWithoutRescuesWhereBeaconsAloneFillTheChannel) {
+  expect_known_breach(R"(
+    duration_s = 12
+    video = {built_in = true, adaptive = true, capture_ms = 8, encode_ms = 6, decode_ms = 2.5}
+    direct.delay_ms = [0.3, 0.9]
+    convoys = [{count = 33, channel = 33, beacons = true, start_s = [0, 5], session_s = [6, 16]}])",
+                      "failover.rescues_stopped", 20);
+}
+
+TEST(KnownBugOfRoads, AStreamWaitsBesideRoomForAnElderThatCannotBegin) {
+  expect_known_breach(R"(
+    duration_s = 25
+    direct.delay_ms = [0.3, 0.9]
+    [[convoys]]
+    count = 16
+    receivers = 1
+    channel = 16
+    road_spacing_m = 150
+    road_speed_kmh = [60, 100]
+    beacons = true
+    start_s = [0, 3]
+    session_s = [4, 10]
+    idle_s = [1, 4])",
+                      "failover.waited_though_channel_had_room", 20);
+}
+
 // Three streams fill the channel as the radio goes out, and their viewers then leave.
 TEST(KnownBugOfBlackouts, ACarThatHearsNothingWaitsForStreamsThatHaveEnded) {
   expect_known_breach(R"(

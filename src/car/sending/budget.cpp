@@ -150,7 +150,8 @@ int64_t Budget::lendable() const {
 int64_t Budget::available(Instant now) const {
   // A window keeps whatever the floor promised it if the source then falls short, unless we had a hand in
   // that. Only upkeep uses this, so that a dark camera keeps its repair path.
-  return std::min(room_in_life(), room_in_windows(share_ * counted_, now, below_floor()));
+  return std::min(room_in_life(), room_in_windows(share_ * counted_, now, below_floor())) -
+         (now < saving_.until ? saving_.bytes : 0);
 }
 
 // Video above the floor is not counted on, so half of what it earns is likely to pay for the upkeep of a
@@ -181,6 +182,15 @@ int64_t Budget::available_for_rescue(double hunger, Instant now) const {
   const double least = static_cast<double>(available_for_repairs(now)) - for_retries;
   if (hunger == 0) return static_cast<int64_t>(least);
   return static_cast<int64_t>(std::lerp(least, static_cast<double>(spare(now) + failover_bytes_), hunger));
+}
+
+int64_t Budget::available_at_pace(double hunger, Instant now) const {
+  return spare(now) + std::llround(hunger * static_cast<double>(failover_bytes_));
+}
+
+double Budget::lasting_bytes_per_s() const {
+  const auto each_window = static_cast<double>(lendable() - lent_ - failover_bytes_);
+  return std::max(0.0, each_window / to_seconds(kBudgetWindow) - upkeep_bytes_per_s_);
 }
 
 int64_t Budget::available_for_shrinking(Instant now) const {

@@ -41,6 +41,7 @@ class Budget final : public Allowance {
   // For upkeep: handshakes, heartbeats, notices and the credit that pays for those.
   int64_t available(Instant now) const override;
   void spend(int64_t bytes) override { spent_ += bytes; }
+  void save_up(int64_t bytes, Instant until) override { saving_ = {bytes, until}; }
 
   // What every window keeps for the path, for each second that it has left, and besides.
   void set_upkeep(double bytes_per_s, int64_t failover_bytes) {
@@ -54,6 +55,9 @@ class Budget final : public Allowance {
   // For one frame's repair: none of the reserves at a `hunger` of 0. At 1 it is spare() and a failover's
   // bytes, since upkeep has those again every few seconds.
   int64_t available_for_rescue(double hunger, Instant now) const;
+  // For a repair that keeps a pace, and so needs no reserve for the next.
+  int64_t available_at_pace(double hunger, Instant now) const;
+  double lasting_bytes_per_s() const;  // that repairs could take for ever, at the rate that is counted on
 
   // As available_for_repairs(), but ignoring the cap over the stream's life. A small frame earns less than
   // the open windows counted on, so it uses up their room, but it takes nothing from what has been earned.
@@ -118,6 +122,10 @@ class Budget final : public Allowance {
   int64_t spent_ = 0;
   int64_t lent_ = 0;
   int64_t frozen_ = 0;
+  struct {
+    int64_t bytes = 0;
+    Instant until = kLongAgo;
+  } saving_;
   double shortfall_ = 0;  // the most bytes by which the video since any recent capture is under its floor
   Instant short_by_choice_at_ = kLongAgo;  // the last frame that was made small, or not sent
   bool newest_is_small_ = false;
