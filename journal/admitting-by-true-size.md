@@ -55,6 +55,41 @@ Only eight streams or more split that ration. Split among seven, it cost streams
 Always waiting let a detailed jam lose 14.5% of beacons in its first 14 s, and halving at once on a heavy load gives 12.8 (33.6 before all this). So a start still overshoots.
 The city's 792 such skips came from stalled cars, and we did not repeat those.
 
+## All together, on fresh seeds
+
+These are 90 s of seeds 601 to 603 under `sim`, with [paced repairs](paced-repairs.md) and the other changes of the same hours. "Before" is 96b1afa5.
+
+| `jam` | missed | of those sent | blank | beacons |
+| --- | --- | --- | --- | --- |
+| before, cellular alone | 61.7 | 18.4 | 27.3 | 11.1 |
+| after | 43.4 | 13.4 | 33.3 | 10.3 |
+| before, both paths (60 s of seeds 1 and 2) | 53.5 | 4.9 | 31.1 | 12.4 |
+| after | 40.7 | 4.4 | 36.7 | 11.3 |
+
+The seeds that we tuned on gave 11.6 to 12.4 of those sent. **So the limit of 12 is still missed, and with both paths the limit of 35 on blank time is now missed too.**
+The three limits lie on one curve: a point less of total load gave 0.4 points of those sent, and cost 0.7 of blank time. Of 13 points, 8 are refused for their cost, and a stream earns only about one repair every 1.6 s.
+
+In 14 s of seed 601, the forest loses 14.6% of beacons and misses 92% at 1.04 Mbps and 16.2 dB. The night town loses 11.5% and misses 44% at 0.29 Mbps and 27.6 dB.
+Real processes on four busy cores still lost 12.9 and 13.0%, with the emulator 4 ms late.
+
+## How much of the gain is the model's
+
+Two models changed since 0.7.0: encoding takes 5.5 ms in place of 6, and the smallest generated frame went from four packets to 1,100 bytes, and then to 880.
+These are all missed frames with cellular alone, over 30 s of seeds 601 and 602. `detail = 1.25` gives the 1,100 bytes, and `built_in = false` gives both products four packets.
+
+| | `jam` | `passing` |
+| --- | --- | --- |
+| 0.7.0 | 78.9 | 20.9 |
+| 0.7.0 with 5.5 ms | 79.3 | 21.0 |
+| 0.7.0, `built_in = false` | 79.9 | 21.2 |
+| now, `built_in = false` | 81.3 | 18.0 |
+| now, with 1,100 bytes | 60.5 | 12.3 |
+| now, with 880 bytes | 47.6 | 11.7 |
+| that, with 5.5 ms | 46.9 | 11.9 |
+
+The encoding time gives nothing. **With frames of the same size, the jam gains nothing over 0.7.0, and the road gains 3 of its 9 points.** The rest comes from smaller frames, and the last refit alone gives 13 of the jam's 31 points.
+Those sizes are the product's only as far as the real encoder has them. The real median clip misses 44% in the jam, beside the model's 48, so it does there. The forest misses 92%.
+
 ## Why streams of fixed size still wait on a road that has room
 
 In 60 s of `passing` at a fixed size, each of three seeds broke `waited_though_channel_had_room` once or twice. We printed three of those cars' queues.
