@@ -26,3 +26,8 @@ and one step of a quarter shuts them all out. When it opens, they come at once. 
 
 The lobby lets in one attach in 100 µs at most. Its three receivers come a round trip later and cost three times as much, so an empty queue is no proof that there is time for them.
 The benchmark's round trip is nearly nothing, so that gap comes from reasoning, and was not measured with a cell's delay.
+
+## Beside 0.7.0
+
+0.7.0 and 0c37e64c took turns on a quiet machine, with 100,000 cars and four cores. After 5 s, 0.7.0 had repaired 5,252, 4,310 and 3,496 of the 25,000 streams. The new build had repaired all after 2.76, 3.30 and 2.90 s, so one run misses the limit of 3.
+By estimate, the start takes 0.4 s, the handshakes 1.3, and a car whose attach was dropped last waits 0.72 before it asks again. Serving before the list of credentials is read would save the first, but that list may hold revocations.

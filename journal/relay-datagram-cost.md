@@ -110,3 +110,28 @@ With 10,000 cars they took user space from 4.8 to 4.4 µs for each datagram that
 | No stamps behind a queue that only refuses. It would save about 13%. | A queue that is replaced while it holds datagrams would then be billed. And the benchmark's `pfifo` would gain, but not `fq_codel`, which is systemd's default. |
 | A connected socket for sending, which numbers its IPv4 packets itself and saves 3% | All cars would be one flow to the queue and to the card. |
 | Waking only for grants, and reading rounds every 2 ms. With 1,000 cars, that would save two wakings in five. | Requests that take the cell are among the rounds, and the kernel cannot tell them apart. The benchmark's hold, which is of repairs, would not have shown that they waited. |
+
+## The limits, beside 0.7.0 and coturn
+
+0.7.0 and c0cef937 took turns on a virtual machine of 32 EPYC cores, with three loads side by side. In each one's third run it waited 20 CPU-seconds for its host. No repair or bill was wrong.
+A peak is the highest rate tried at which 99% were in time. The rates were a fifth apart, and in the second run sockets delivered only 98.9% of the least.
+
+| | 0.7.0 | c0cef937 | coturn | a bare forwarder |
+| --- | --- | --- | --- | --- |
+| thousands of packets for each CPU-second, at 70,000 a second | 52, 50, 42 | 58, 53, 55 | 70, 65, 63 | |
+| the same at the peak, with sockets | | 58, 53, 55 | 78, 82, 65 | 85, 83, 84 |
+| the same with AF_XDP | | 131, 114, 111 | | |
+| the peak, thousands a second | 70 or less | 70; AF_XDP 175, 145, 145 | 100, 100, 85 | 100 |
+| 1,000 cars on loopback, % of a core | 54, 61, 71 | 22, 24, 23 | | |
+| their hold p99, ms | 0.17, 0.19, 1.49 | 0.43, 0.45, 0.43 | | |
+| 17,000 cars, MB | 148, 149, 151 | 110, 108, 112 | | |
+| the most repairs of 17,000 to 21,000 cars, thousands a second | | 82, 78, 76 | | |
+| those of 180,000 cars | | 63, 64, 67 | | |
+| streams served well, the most and then with 180,000 cars | | 4,563, 4,750, 4,413; 3,121, 3,528, 3,484 | | |
+
+- **Sockets reach 0.65 to 0.84 of coturn, and the limit is 1.** A forwarder that does nothing but receive and send in batches reaches only 1.0 to 1.3, so there is no room for tags and bills.
+- **AF_XDP reaches 1.4 to 1.7, and the limit is 2.** That is with veth's softirq, which copies each frame once more than a card would. Only a real card can show the rest.
+- **With ten times its cars, a worker keeps 77 to 88% of its peak, and the limit is 90.** It is 92 to 96% busy either way, so the door leaves no time unused. Each repair costs it 14 to 15 µs, against 11 to 13.
+  Each of the two softirq threads meanwhile rises from a fifth of a core to nearly a half, on the same three cores, and the sessions of shed streams are still in the tables. How much each of those costs was not measured. 0.7.0 was not run with that load here.
+- **The door costs something at the peak.** In an earlier set of turns with 19,000 cars, 0.7.0 delivered 100, 100 and 98.9% of the repairs, at a hold p99 of 3 to 12 ms. 0c37e64c delivered 87, 96 and 96%, at 3.4 to 3.7 ms.
+- **Over the veth pair, 1,000 cars take 31 to 37% of a core,** of which the softirq is 9, and 39 to 41% with three workers. A waking costs about 45 µs there, and the hold needs 3,000 of them a second.
