@@ -98,7 +98,8 @@ class DatesTest(FleetTest):
         self.start_relays([shifted(noon)] * 3)
         self.sidelink("ledger", "backup", "all.db")
         drive(0, reported(30))
-        billed = first_day()
+        billed = sum(relay.metric("cellular_bytes_total") for relay in self.relays)
+        until("the replies to the cars' last reports are billed too", lambda: first_day() == billed)
         self.assertGreater(billed, 0)
         kept = {path: path.read_bytes() for path in (*data.glob("*/spares"), *data.glob("*/state"))}
         self.operator_prefix = shifted(noon + 2 * DAY_S)
