@@ -109,7 +109,7 @@ Two key frames of 44 packets need 60 ms of air, and have 50. Whatever the order,
 ## What lost, and wrong guesses
 
 - **An unbounded guess that faded over 32 frames** made streams wait though the checker saw room, in one or two of six detailed jams.
-- **Other traffic known after 0.1 s** kept a seventh stream waiting for the others' first key frames. Now only a plainly full channel is believed so soon.
+- **Other traffic known after 0.1 s** kept a seventh stream waiting for the others' first key frames. Now only a plainly full channel is believed so soon, and only by a reading with no other stream in it. Without that, twelve streams that began together took their own collisions for other traffic, and skipped pictures in 12 of 20 seeds.
 - **A guess of 80% of the whole key frame** claimed too much for the median scene, so that neighbours skipped pictures though the channel had room.
 - **A total load of 87%** breaks the checker's rule at once: over a hundred waits and skips with room in each run. So there is little more slack to give, and it was not the checker that we changed.
 - **Halving more readily does not buy back blank time.** At any saving, both paths went from 39 to 36% blank, and from 44 to 50% missed.

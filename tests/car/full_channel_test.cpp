@@ -97,6 +97,16 @@ TEST_F(FullChannel, ALoneStreamShrinksOnlyWhereOtherTrafficFillsTheChannelAndSoo
   EXPECT_LT(fair_mbps(), 1);
 }
 
+TEST(AirGauge, FirstReadingsAreNotBelievedWhileStreamsCollide) {
+  AirGauge gauge({});
+  Instant now{1h};
+  for (int reading = 0; reading < 4; ++reading, now += 100ms) {
+    gauge.note_video(1200);
+    gauge.note_reading(0.9, now);
+  }
+  EXPECT_EQ(gauge.foreign_load(now), std::nullopt);
+}
+
 TEST(AirGauge, ManyStreamsTogetherResendNoMoreThanOneWould) {
   const auto burst_of = [](size_t streams) {
     AirGauge gauge({});

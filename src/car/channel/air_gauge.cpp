@@ -44,8 +44,10 @@ AirGauge::AirGauge(const ChannelSettings& settings)
 void AirGauge::note_reading(double busy_share, Instant now) {
   // What was only counted may have been far too little.
   const Duration decoded = std::exchange(decoded_, 0us);
+  const bool overheard = std::exchange(overheard_, false);
   if (!has_readings(now)) {
     read_for_ = 0us;
+    plainly_full_ = false;
     measured_for_ = kSlot;
     load_ = usual_load_ = busy_share / kSensedShare;
   } else if (const Duration span = now - read_at_; span > 0us && !deaf_) {
@@ -57,6 +59,8 @@ void AirGauge::note_reading(double busy_share, Instant now) {
     foreign_busy_lately_ = std::lerp(foreign_busy_lately_, foreign, weight(kLately));
     foreign_busy_ = std::min(std::lerp(foreign_busy_, foreign, weight(kForeignMemory)),
                              foreign_busy_lately_ + kForeignNoise);
+    // Streams that begin together collide, and that would pass for other traffic.
+    plainly_full_ = plainly_full_ || (!overheard && foreign_busy_ > kForeignPlainAtOnce);
   }
   reading_ = busy_share;
   read_at_ = now;
@@ -65,7 +69,7 @@ void AirGauge::note_reading(double busy_share, Instant now) {
 bool AirGauge::has_readings(Instant now) const { return now - read_at_ < kReadingLasts; }
 
 std::optional<double> AirGauge::foreign_load(Instant now) const {
-  const Duration known_after = foreign_busy_ > kForeignPlainAtOnce ? kSlot : kForeignKnownAfter;
+  const Duration known_after = plainly_full_ ? kSlot : kForeignKnownAfter;
   if (!has_readings(now) || read_for_ < known_after) return {};
   return std::max(foreign_busy_, 0.0) / (slots_ ? 1 : kSensedShare);
 }

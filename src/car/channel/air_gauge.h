@@ -19,7 +19,12 @@ class AirGauge {
   void note_reading(double busy_share, Instant now);
   // Each that the car sends or hears. They stand in for readings that do not come.
   void note_datagram(size_t bytes, Instant now);
-  void note_video(size_t bytes) { decoded_ += airtime_.on_air(bytes); }  // those of them, but for resends
+  // Those of them that are video, but for resends.
+  void note_own_video(size_t bytes) { decoded_ += airtime_.on_air(bytes); }
+  void note_video(size_t bytes) {
+    note_own_video(bytes);
+    overheard_ = true;
+  }
   // On the air, ours included. Streams that share the channel leave gaps between their frames, in which
   // resends do little harm.
   void set_streams(size_t count) { streams_ = static_cast<double>(std::max<size_t>(count, 1)); }
@@ -65,6 +70,8 @@ class AirGauge {
   double usual_load_ = 0;
   Duration decoded_{};  // video on the air, since the last reading
   Duration read_for_{};
+  bool plainly_full_ = false;  // by a reading with no other stream's video in it
+  bool overheard_ = false;     // such video, since the last reading
   double foreign_busy_ = 0;
   double foreign_busy_lately_ = 0;
 };
