@@ -72,6 +72,18 @@ The three limits lie on one curve: a point less of total load gave 0.4 points of
 In 14 s of seed 601, the forest loses 14.6% of beacons and misses 92% at 1.04 Mbps and 16.2 dB. The night town loses 11.5% and misses 44% at 0.29 Mbps and 27.6 dB.
 Real processes on four busy cores still lost 12.9 and 13.0%, with the emulator 4 ms late.
 
+## On real processes
+
+These are three runs of each build in turn, on an idle machine, at f57775eb. The emulator lagged over 1 ms in the jam with real video.
+
+| | 0.7.0 | now |
+| --- | --- | --- |
+| `six-towns`, real video: missed, %; dB; Mbps | 14 to 19; 26.1; 1.22 | 1.4 to 1.6; 28.2; 1.13 |
+| `jam`, generated frames: missed; blank, % | 78; 72 | 44; 32 |
+| `jam`, the town clip: missed, %; dB | 90 to 93; 12 | 90 to 92; 16 |
+
+So a jam in a detailed scene has gained nothing. It now loses 13.4 to 14.8% of beacons, and two of three runs broke the fifth promise on each build. Only ours skipped pictures though the channel had room, which was not traced.
+
 ## How much of the gain is the model's
 
 Two models changed since 0.7.0: encoding takes 5.5 ms in place of 6, and the smallest generated frame went from four packets to 1,100 bytes, and then to 880.

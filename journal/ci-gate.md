@@ -82,3 +82,15 @@ Nobody had run `make check` whole before a merge, because eight authors shared 3
 
 `make ci-full` was begun from cold caches beside that work, and stopped after 32 minutes. It had built for the sanitizers without a warning, and about 600 tests had passed. Thirteen long ones had run out of time, at a small share of the cores.
 It took 12 to 24 cores throughout, and nothing could be merged meanwhile. It needs a machine to itself.
+
+## With day files, and the archive
+
+| commit | machine | minutes | what failed |
+| --- | --- | --- | --- |
+| 96ee2530 | warm, and shared until the real-time tests | 19 | one seed of the search, and one test of the console |
+| ba965d30 | warm and nearly quiet | 16 | a report's scene, where streams that began together skipped pictures, and `test_dates` |
+| bf7610a6 | other programs had used up the process ids | | the build |
+
+`test_dates` was the test's fault. It took its first bill for the day's total, and a bill now ends before the relays have saved their replies to the cars' last reports. It now waits for the bill to equal the relays' own count. Two readers found that as strict.
+
+`make ci-full` ran on fabad1ac, beside eight authors. Under the sanitizers 3,859 tests in virtual time passed and none reported an error, but six ran out of time, and then the step did. The ARM64 and ThreadSanitizer builds compiled. It was stopped there, after 35 minutes.
