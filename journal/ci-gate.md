@@ -90,6 +90,7 @@ It took 12 to 24 cores throughout, and nothing could be merged meanwhile. It nee
 | 96ee2530 | warm, and shared until the real-time tests | 19 | one seed of the search, and one test of the console |
 | ba965d30 | warm and nearly quiet | 16 | a report's scene, where streams that began together skipped pictures, and `test_dates` |
 | bf7610a6 | other programs had used up the process ids | | the build |
+| b857e13f | warm and quiet | 14 | nothing |
 
 `test_dates` was the test's fault. It took its first bill for the day's total, and a bill now ends before the relays have saved their replies to the cars' last reports. It now waits for the bill to equal the relays' own count. Two readers found that as strict.
 
