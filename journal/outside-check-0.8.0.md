@@ -213,3 +213,64 @@ Every change to an existing test or to the checker since d48b8ff1 was read. Thes
 | `FullChannel.AStreamAtItsCarsLimit…` | It has an easier scene and may drop 39 frames in eight seeds. The old scene is an expected failure. |
 
 Two bounds of `test_alert_rules` had been eased without a word, and are as before since 08faf439. A generated frame may now be 880 bytes in place of 1,100, by the codec's new measurements. So simulated figures for crowded channels cannot be compared with earlier ones.
+
+# The third check
+
+It came after closed days had become files, closes had got drafts, backups a folder, and bills a cut. Again the checker wrote none of the code. It found **no wrong answer and no lost data**, and one way to stop the whole ledger, which is open.
+Until [the last build](#the-last-build-of-the-third-check), the load was 50 to 230 on 32 cores, and the programs were those of the authors' branches, shortly before they landed.
+
+## Finds
+
+| find | how it was shown | state |
+| --- | --- | --- |
+| **If most relays each lack one day file, all 256 shards stop for good.** That holds though the files are of different shards, and each has four sound copies. `status` says that `ledger.db` is damaged. | One file was deleted on each of five stopped relays. No bill was sure afterwards, and a restore cured it. | **Open.** It has a row among the known issues, and no expected failure. |
+| The first mend gave up a bad file at once. With `days` gone on all five relays, they then recorded a loss past the cover, so open days stayed lower bounds after a full restore. | The same script, on 36c9f690. | That mend was taken out. |
+| A relay with many bad files mended one every 3 s or more, with its whole disk out meanwhile. | A folder was copied back just before a power cut, which left its files empty. It was not ready after 60 s, in two runs of two. | Mended. One of those seeds then went through 47 faults on 36c9f690, until a time limit of ours ended it. |
+| The console's manifest had a read-only root and no volumes. Bills, senders and a car's hours gave 503, and no stamps were kept. | The image's programs ran with the manifest's mounts. | Mended in d1be630b. |
+
+## Broken in the middle
+
+A proxy recorded every datagram of eleven real cars. Each sure bill, of any grouping and of one car or all, had to hold all that was acknowledged before it began, no more than was carried, and no less than any earlier bill.
+A closed day had to read the same ever after, from relays, archives and backups. Power cuts dropped unsynced writes on ext4, those of day files included.
+
+| what | how | result |
+| --- | --- | --- |
+| Four closed days that 0.7.0 wrote, with adjustments, are converted | A relay was down for most closes. Twelve power cuts came while files were being written. Six runs, on three and five relays. | Twelve bills and 0.7.0's backup were equal, character for character. |
+| The same with about 625 cars in a shard's day, so that files have three pages | Five days were seeded, and 0.7.0 closed four. Fourteen power cuts, four killed closes of the fifth, and then every disk replaced in turn. Two runs. | Thirteen bills were equal at each stage. |
+| Closes and backups into a folder, under load | They were killed or run twice at once. Relays lost power, were paused, emptied or put back, and had files flipped, cut, swapped or deleted. | No check of a bill failed. The last bills lacked at most 210 bytes of the carrier's count. |
+| A restore from that folder | Every disk was lost, or every `days`. Restores were killed and run again. | No bill was sure and wrong meanwhile, and all were equal afterwards. |
+| Bills at a cut, and numbered keys | 3,400 generated cars on two of five relays, with kills, pauses, 10% loss, lost disks and an early close. Two runs. | No car's total fell in 81 bills of the fleet, 173 of one car and 7 backups. Both last bills equal the cars' own counts. |
+| Growth from three, and the timer | As in the second check. | It held, and billed all 1,098,234 bytes. |
+
+Of the ledger's kept cases, 80 held on those builds. closing-6 and specs-4, 5 and 7 had no verdict.
+
+## From the manual alone
+
+These runs are of 96ee2530.
+
+- **A shared limit.** Two cars stopped at 1.08 MB of their group's 1 MB, while the others went on. `status` and the console said so, `LimitReached` paged, and repairs resumed within a second of a higher limit.
+- **Two cars with one key.** `CarTwins` paged after 60 s at Prometheus's default pace, and `status` and the console named the car. `status` exited 0. A minute after the revocation the page had not yet ended, and it was not watched for longer.
+- **The console with a token and TLS.** It works as written. A missing or wrong token got 401, and five wrong ways to start it were refused with the cause.
+- **A corner through the library and GStreamer.** Both showed a roadside camera with its banner and plan, from 94 m before the corner.
+- **A frozen roadside camera.** An empty street was shown with a counter, with direct noise, and with neither, in which case it was unverified. The last picture came 5 to 93 ms after the freeze, and the screen said `CAMERA FROZEN`. With a counter or direct noise, some pictures were also labelled unverified; which ones was not recorded.
+- **Containers.** The archive's program made a fleet and ran its cars. The image's ran three relays with no config file, as user 65532 in a read-only root, and one took a changed city file by itself. No container engine or kubelet ran.
+
+## The short manual
+
+Every page for users was read against the list of promises. No promise and no step of the upgrade was lost. These sentences were:
+that `sidelinksrc` can show a corner, that a car's month changes only when two clocks agree, how rarely a car at its limit asks for news, and that no frame is withheld to stop flashes.
+The pages for developers were not read again, but for the ledger's two.
+
+## Changed tests and scripts
+
+Every change to an existing test since fabad1ac was read. No rule of the checker changed.
+
+| test | verdict |
+| --- | --- |
+| The lab's record counts a radio without its timing as a blackout | It is looser, and rightly so. The expected failure that this hid had been deleted. It is now a passing test, with 12 of its 60 seeds. |
+| A sender's deposits in a burst | The bound had been kept, but the scene eased from 86% loss to 60%. Both scenes now run. |
+| `AFileThatABillFindsAltered…` | It also passes if the scrub finds the file first, so it no longer always tests the bill's own check. |
+| `test_bills` under AF_XDP | Five cases are skipped there. With sockets it is as before. |
+| All others | They are as strict, or went with the code that they tested. |
+
+Nobody else has checked these changes to our copies of the cases. tools-3 and 6 restart all relays together, as the upgrade asks. closing-6 pauses its closer, since bills now outwait one that runs.
