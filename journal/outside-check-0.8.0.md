@@ -238,7 +238,7 @@ A closed day had to read the same ever after, from relays, archives and backups.
 | Four closed days that 0.7.0 wrote, with adjustments, are converted | A relay was down for most closes. Twelve power cuts came while files were being written. Six runs, on three and five relays. | Twelve bills and 0.7.0's backup were equal, character for character. |
 | The same with about 625 cars in a shard's day, so that files have three pages | Five days were seeded, and 0.7.0 closed four. Fourteen power cuts, four killed closes of the fifth, and then every disk replaced in turn. Two runs. | Thirteen bills were equal at each stage. |
 | Closes and backups into a folder, under load | They were killed or run twice at once. Relays lost power, were paused, emptied or put back, and had files flipped, cut, swapped or deleted. | No check of a bill failed. The last bills lacked at most 210 bytes of the carrier's count. |
-| A restore from that folder | Every disk was lost, or every `days`. Restores were killed and run again. | No bill was sure and wrong meanwhile, and all were equal afterwards. |
+| A restore from that folder | Every disk was lost, or every `days`. Restores were killed and run again. | No bill was sure and wrong meanwhile, and all were equal afterwards, but for the doubt under the mend that was taken out. |
 | Bills at a cut, and numbered keys | 3,400 generated cars on two of five relays, with kills, pauses, 10% loss, lost disks and an early close. Two runs. | No car's total fell in 81 bills of the fleet, 173 of one car and 7 backups. Both last bills equal the cars' own counts. |
 | Growth from three, and the timer | As in the second check. | It held, and billed all 1,098,234 bytes. |
 
@@ -274,3 +274,15 @@ Every change to an existing test since fabad1ac was read. No rule of the checker
 | All others | They are as strict, or went with the code that they tested. |
 
 Nobody else has checked these changes to our copies of the cases. tools-3 and 6 restart all relays together, as the upgrade asks. closing-6 pauses its closer, since bills now outwait one that runs.
+The lead's change to `test_dates` is as strict too.
+
+## The last build of the third check
+
+These runs are of **ba965d30**. Too many ran at once, and with others' runs they used up the machine's 32,768 process ids for some minutes. One `sidelink ledger` has up to 2,300 threads, by its author's count.
+
+| what | result |
+| --- | --- |
+| clients-9 and platforms-5, which failed in the second check | Both hold. |
+| `paths/load.py`, seed 880301 | It held through 211 faults and handoffs. The bill lacked 0.05% of the bytes, and the longest wait for a path was 1.15 s. |
+| 3,400 generated cars under faults, with a third seed | No total fell, and every car was billed its own count. |
+| The ledger's kept cases | 69 more held, closing-6 among them. Nine had no verdict. **epochs-8 failed:** one bill of 29 was unsure, with "Resource temporarily unavailable" from a relay. |
