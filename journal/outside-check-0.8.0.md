@@ -216,14 +216,14 @@ Two bounds of `test_alert_rules` had been eased without a word, and are as befor
 
 # The third check
 
-It came after closed days had become files, closes had got drafts, backups a folder, and bills a cut. Again the checker wrote none of the code. It found **no wrong answer and no lost data**, and one way to stop the whole ledger, which is open.
+It came after closed days had become files, closes had got drafts, backups a folder, and bills a cut. Again the checker wrote none of the code. It found **no wrong answer and no lost data**, but one way to stop the whole ledger, and one kept case that fails. Both are open.
 Until [the last build](#the-last-build-of-the-third-check), the load was 50 to 230 on 32 cores, and the programs were those of the authors' branches, shortly before they landed.
 
 ## Finds
 
 | find | how it was shown | state |
 | --- | --- | --- |
-| **If most relays each lack one day file, all 256 shards stop for good.** That holds though the files are of different shards, and each has four sound copies. `status` says that `ledger.db` is damaged. | One file was deleted on each of five stopped relays. No bill was sure afterwards, and a restore cured it. | **Open.** It has a row among the known issues, and no expected failure. |
+| **If most relays each lack one day file, all 256 shards stop for good.** That holds though the files are of different shards, and each has four sound copies. `status` says that `ledger.db` is damaged. | One file was deleted on each of five stopped relays. No bill was sure afterwards. Copying the files from other relays cures it. | **Open.** It has a row among the known issues, and no expected failure. |
 | The first mend gave up a bad file at once. With `days` gone on all five relays, they then recorded a loss past the cover, so open days stayed lower bounds after a full restore. | The same script, on 36c9f690. | That mend was taken out. |
 | A relay with many bad files mended one every 3 s or more, with its whole disk out meanwhile. | A folder was copied back just before a power cut, which left its files empty. It was not ready after 60 s, in two runs of two. | Mended. One of those seeds then went through 47 faults on 36c9f690, until a time limit of ours ended it. |
 | The console's manifest had a read-only root and no volumes. Bills, senders and a car's hours gave 503, and no stamps were kept. | The image's programs ran with the manifest's mounts. | Mended in d1be630b. |
@@ -253,12 +253,13 @@ These runs are of 96ee2530.
 - **The console with a token and TLS.** It works as written. A missing or wrong token got 401, and five wrong ways to start it were refused with the cause.
 - **A corner through the library and GStreamer.** Both showed a roadside camera with its banner and plan, from 94 m before the corner.
 - **A frozen roadside camera.** An empty street was shown with a counter, with direct noise, and with neither, in which case it was unverified. The last picture came 5 to 93 ms after the freeze, and the screen said `CAMERA FROZEN`. With a counter or direct noise, some pictures were also labelled unverified; which ones was not recorded.
-- **Containers.** The archive's program made a fleet and ran its cars. The image's ran three relays with no config file, as user 65532 in a read-only root, and one took a changed city file by itself. No container engine or kubelet ran.
+- **Containers.** The archive's program made a fleet and ran its cars. The image's ran three relays with no config file, as user 65532 in a read-only root, and one took a changed city file by itself. No container engine or kubelet ran, and the mended manifest was not tried.
+- **The console with 60 relays** (b857e13f, with no cars). For half a minute it showed just the two dead ones as down, and its map was legible in a desktop browser.
 
 ## The short manual
 
 Every page for users was read against the list of promises. No promise and no step of the upgrade was lost. These sentences were:
-that `sidelinksrc` can show a corner, that a car's month changes only when two clocks agree, how rarely a car at its limit asks for news, and that no frame is withheld to stop flashes.
+that `sidelinksrc` can show a corner, that a car's month changes only when two clocks agree, how rarely a car at its limit asks for news, and that no frame is withheld to stop flashes. The first two are back.
 The pages for developers were not read again, but for the ledger's two.
 
 ## Changed tests and scripts
@@ -278,11 +279,24 @@ The lead's change to `test_dates` is as strict too.
 
 ## The last build of the third check
 
-These runs are of **ba965d30**. Too many ran at once, and with others' runs they used up the machine's 32,768 process ids for some minutes. One `sidelink ledger` has up to 2,300 threads, by its author's count.
+The first round was of **ba965d30**, and the second of **b857e13f**, whose ledger is the same. The first ran too much at once, and with others' runs it used up the machine's 32,768 process ids.
+One `sidelink ledger` has up to 2,300 threads, by its author's count. The runs that this spoiled, or that were ended early, were repeated in the second.
 
 | what | result |
 | --- | --- |
 | clients-9 and platforms-5, which failed in the second check | Both hold. |
-| `paths/load.py`, seed 880301 | It held through 211 faults and handoffs. The bill lacked 0.05% of the bytes, and the longest wait for a path was 1.15 s. |
+| `paths/load.py`, seeds 880301 and 880303 (harsh) | They held through 211 and 192 faults and handoffs. The bills lacked 0.05% of the bytes or less, and the longest wait for a path was 1.15 s. |
+| `epochs/load.py`, seed 881 | It held, with 119 sure bills. |
 | 3,400 generated cars under faults, with a third seed | No total fell, and every car was billed its own count. |
-| The ledger's kept cases | 69 more held, closing-6 among them. Nine had no verdict. **epochs-8 failed:** one bill of 29 was unsure, with "Resource temporarily unavailable" from a relay. |
+| The three conversions, then closes and backups under 48 faults | The converted bills equal 0.7.0's. None of 186 sure bills, 114 of closed days and 31 backups broke a check. The last bills lacked 210 bytes each. |
+| A different file gone on each relay | **It fails, as the known issues say.** Their remedy works. |
+| `days` gone on all five, and then a restore | **Our check of sure bills failed.** The open days were in doubt for missing stamps, where the earlier build gave sure bills. That is what the manual says past the cover, but the difference is not traced. |
+| Every disk lost, and killed restores | Each closed day read as before, and all bills did once `stamps-seen` was deleted. |
+| 80 of the ledger's kept cases | 79 held. **epochs-8 failed in both rounds.** |
+
+In epochs-8, sites that are 150 ms apart are replaced while bills are read. The first failure was of 1 bill in 29, during the shortage of process ids.
+The second was of 1 in 38, with no shortage: two homes "know other homes of the shard", a third was catching up, and the bill gave up. It was unsure, and not wrong.
+The case had held once on the ledger's branch, and 0.7.0 held it once beside other runs. So it may be new, but that is not shown, and it is not traced.
+
+**Not run on the last build:** specs-3, 4, 5 and 7, operator-14, tools-12, the growth from three, and about 230 kept cases of other areas. specs-7, a close over a slow uplink, has had no verdict since closes began to send files.
+**Not run at all:** `--upload`, Grafana, several machines and ARM64. Erasure is not built.
