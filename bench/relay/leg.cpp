@@ -19,7 +19,7 @@ thread_local Bytes outgoing;
 
 ByteView stamped(Instant now) {
   filler.clear();
-  ByteWriter(filler).put(wire::stamp(now));
+  ByteWriter(filler).put(wire::timestamp_of(now));
   filler.resize(kCarriedBytes);
   return filler;
 }
@@ -152,7 +152,7 @@ void Leg::beat(size_t position, bool report) {
 void Leg::repair(const Repair& repair) {
   const Instant now = node::system_now();
   const Instant there = now + clock_ahead_;
-  wire::Release release{{wire::stamp(there), wire::stamp(there + kGrantLife)}, ++party_.frame};
+  wire::Release release{{wire::timestamp_of(there), wire::timestamp_of(there + kGrantLife)}, ++party_.frame};
   const auto receiver = [&](size_t place) { return (repair.receiver - 1 + place) % kReceiversMax + 1; };
   const bool released = repair.released_again && repair.receivers < kReceiversMax;
   for (size_t place = 0; place < repair.receivers; ++place)
@@ -160,7 +160,7 @@ void Leg::repair(const Repair& repair) {
   for (uint16_t index = 0; index < repair.packets; ++index) {
     filler.clear();
     ByteWriter header(filler);
-    wire::put_packet_header(header, {party_.frame, index, repair.packets, wire::stamp(now)});
+    wire::put_packet_header(header, {party_.frame, index, repair.packets, wire::timestamp_of(now)});
     const uint64_t payload = meter().put_payload(filler, kPacketBytes);
     for (size_t place = 0; place < repair.receivers + (released ? 1 : 0); ++place)
       party_.convoy.grant(payload, receiver(place), now);
@@ -331,7 +331,7 @@ void Leg::on_datagram(size_t position, const wire::CellularDatagram& datagram, B
   if (datagram.kind == Kind::kReply) return;
   const ByteView carried = answered ? answered->notice : probes.front().feedback;
   if (!carried.empty())
-    meter().arrived(Message::kCarried, wire::unwrap(ByteReader(carried).get<wire::Stamp>(), arrived),
+    meter().arrived(Message::kCarried, wire::unwrap(ByteReader(carried).get<wire::Timestamp>(), arrived),
                     arrived);
   if (car.bound && !car.closing) answer(probes);
 }

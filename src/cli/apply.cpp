@@ -67,13 +67,13 @@ void tell_revoked_relays(const fleet::Courier& courier) {
 }
 
 void print_plan(const fleet::Publication& made, const fleet::Fleetwide& relays) {
-  const std::vector<fleet::Stamps>& at_relays = relays.stamps;
+  const std::vector<fleet::EditionIds>& at_relays = relays.edition_ids;
   for (const auto& edition : made.editions()) {
     if (!edition) continue;
     const fleet::Head& head = edition->head;
-    const auto lacking = std::ranges::count_if(
-        at_relays, [&](const auto& each) { return each[raw(head.part)] != head.stamp; });
-    fmt::print("{}: version {}, {}\n", name_of(head.part), head.stamp.version,
+    const auto lacking =
+        std::ranges::count_if(at_relays, [&](const auto& each) { return each[raw(head.part)] != head.id; });
+    fmt::print("{}: version {}, {}\n", name_of(head.part), head.id.version,
                lacking == 0
                    ? "no change"
                    : fmt::format("new to {} of the {} relays that answer", lacking, at_relays.size()));
@@ -126,10 +126,10 @@ Result<Published> publish(const Options& options, fleet::Survey& survey,
   std::optional made(fleet::Publication::read(options.folder, options.overwrite));
   if (!*made) return fail(made->error());
   fleet::Fleetwide relays = survey.compare_with((*made)->city(), (*made)->city_applied());
-  for (fleet::Stamps& each : relays.stamps) {
+  for (fleet::EditionIds& each : relays.edition_ids) {
     if (settings.revoked.contains(each[raw(Part::kSettings)].digest)) each[raw(Part::kSettings)] = {};
   }
-  any_answers = !relays.stamps.empty();
+  any_answers = !relays.edition_ids.empty();
   Result<fleet::Told> told = options.overwrite ? fleet::read_told(survey, settings.date_max) : fleet::Told();
   if (!told) return fail(told.error());
   told->has_revoked_settings = !settings.revoked.empty();
@@ -145,7 +145,7 @@ Result<Published> publish(const Options& options, fleet::Survey& survey,
     if (!*made) return fail(made->error());
   }
   fleet::Publication& files = **made;
-  files.sign(relays.stamps, *told);
+  files.sign(relays.edition_ids, *told);
   if (!options.overwrite && relays.is_guess && !files.is_behind())
     return fail(
         "the relays have other sites than this folder, and nothing shows that it comes from their version {} "

@@ -21,7 +21,7 @@ Result<bool> take_later_settings(const ApplyOptions& options, const fleet::Setti
   if ((!signer && options.identity.empty()) || !fleet::folder_should_take(options.folder, theirs))
     return false;
   fmt::print("{} {} version {}, which {} applied.\n", fleet::kSettingsName,
-             options.dry_run ? "would become" : "is now", theirs.head.stamp.version,
+             options.dry_run ? "would become" : "is now", theirs.head.id.version,
              signer ? fmt::format("operator {}", signer->id) : "the fleet's key");
   return (options.dry_run ? Result<>() : fleet::keep_in_folder(options.folder, theirs, true)).map([] {
     return true;
@@ -41,8 +41,8 @@ Result<std::optional<fleet::Edition>> publish_as_operator(const ApplyOptions& op
   const Result<fleet::Edition> edition =
       fleet::sign_as_operator(options.folder, *plan, identity, trust, *at_relays, options.overwrite);
   if (!edition) return fail(edition.error());
-  const bool is_new = !at_relays->newest || at_relays->newest->head.stamp != edition->head.stamp;
-  fmt::print("settings: version {}, {}\n", edition->head.stamp.version, is_new ? "new" : "no change");
+  const bool is_new = !at_relays->newest || at_relays->newest->head.id != edition->head.id;
+  fmt::print("settings: version {}, {}\n", edition->head.id.version, is_new ? "new" : "no change");
   if (is_new) print_some(fleet::describe(*plan));
   std::fflush(stdout);
   if (options.dry_run) return std::nullopt;

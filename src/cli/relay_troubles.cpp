@@ -37,29 +37,30 @@ NewestEditions newest_editions(const std::vector<RelayReport>& reports, const wi
   };
   for (const RelayReport& report : reports) {
     if (!report.status) continue;
-    for (const auto& [part, stamp] : report.status->editions) note(part, stamp.first, stamp.second);
+    for (const auto& [part, edition_id] : report.status->editions)
+      note(part, edition_id.first, edition_id.second);
   }
   for (const fleet::Part part : fleet::kParts) {
     const auto last = fleet::last_applied(folder, part).value_or(nullptr);
     if (last && last->head.root == city.trust.root().key)
-      note(std::string(name_of(part)), last->head.stamp.version, last->head.stamp.digest);
+      note(std::string(name_of(part)), last->head.id.version, last->head.id.digest);
   }
   newest.erase("city");
   return newest;
 }
 
 std::string how_editions_differ(const node::RelayStatus& status, const NewestEditions& newest) {
-  for (const auto& [part, stamp] : status.editions) {
+  for (const auto& [part, edition_id] : status.editions) {
     const auto found = newest.find(part);
     if (found == newest.end()) continue;
-    if (stamp.first < found->second.first)
+    if (edition_id.first < found->second.first)
       return fmt::format("it lacks version {} of the {}; `sidelink apply` delivers it, or says why not",
                          found->second.first, part);
     if (found->second.second.size() > 1)
       return fmt::format(
           "two folders have each made a version {} of the {}; run `sidelink apply --overwrite` in the right "
           "one",
-          stamp.first, part);
+          edition_id.first, part);
   }
   return {};
 }

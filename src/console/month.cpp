@@ -42,7 +42,7 @@ Day first_open_day(const std::vector<BillLine>& lines, Day from, Day today) {
 Result<Settings> Settings::of(const fleet::Edition& edition) {
   return fleet::parse_settings(fleet::text_in(edition).value_or(""), fleet::kSettingsName)
       .map([&](fleet::SettingsPlan parsed) {
-        Settings settings{edition.head.stamp.digest, std::move(parsed)};
+        Settings settings{edition.head.id.digest, std::move(parsed)};
         add_slips(edition, settings.slips);
         return settings;
       });

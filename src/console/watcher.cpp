@@ -65,8 +65,8 @@ void Watcher::follow_settings(const std::vector<SiteReport>& reports) {
   SiteId holder = kNoSite;
   for (const SiteReport& report : reports) {
     if (!report.status || !report.status->editions.contains("settings")) continue;
-    if (const auto stamp = report.status->editions.at("settings"); stamp > newest) {
-      newest = stamp;
+    if (const auto edition_id = report.status->editions.at("settings"); edition_id > newest) {
+      newest = edition_id;
       holder = report.site.id;
     }
   }

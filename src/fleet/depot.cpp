@@ -30,12 +30,12 @@ Result<std::string> send(const DepotCall& call, const Bytes& request) {
   return call({request.begin(), request.end()});
 }
 
-Result<Stamps> stamps_in(const std::string& reply) {
+Result<EditionIds> edition_ids_in(const std::string& reply) {
   ByteReader in(bytes_of(reply));
-  Stamps stamps;
-  for (Stamp& stamp : stamps) stamp = {in.get<uint32_t>(), in.get<uint64_t>()};
+  EditionIds edition_ids;
+  for (EditionId& edition_id : edition_ids) edition_id = {in.get<uint32_t>(), in.get<uint64_t>()};
   if (!in.ok()) return fail("{}", kMalformed);
-  return stamps;
+  return edition_ids;
 }
 
 std::string digest_of(const std::vector<Bytes>& records) {
@@ -119,9 +119,9 @@ Result<std::string> Depot::answer(uint64_t giver, std::string_view request, Inst
     return text(reply);
   }
   if (verb != Verb::kRecords) {
-    Stamps stamps = stamps_of(held());
-    if (verb == Verb::kStampsInUse) stamps[raw(Part::kCity)] = calls_.city_in_use();
-    for (const auto& [version, digest] : stamps) {
+    EditionIds edition_ids = edition_ids_of(held());
+    if (verb == Verb::kStampsInUse) edition_ids[raw(Part::kCity)] = calls_.city_in_use();
+    for (const auto& [version, digest] : edition_ids) {
       out.put(version);
       out.put(digest);
     }
@@ -194,8 +194,8 @@ Result<> Depot::merge_records(SiteId peer, const DepotCall& call) {
 // A giver's city may be an older folder's, and all its other parts with it. So those wait for that city.
 bool Depot::must_wait(uint64_t giver, const Head& head) {
   const std::scoped_lock lock(mutex_);
-  if (head.part == Part::kCity) cities_offered_[giver] = head.stamp;
-  const uint32_t version = stamps_of(held_)[raw(Part::kCity)].version;
+  if (head.part == Part::kCity) cities_offered_[giver] = head.id;
+  const uint32_t version = edition_ids_of(held_)[raw(Part::kCity)].version;
   std::erase_if(cities_offered_, [&](const auto& each) {
     return each.second.version <= version || each.second == city_excused_;
   });
@@ -208,7 +208,7 @@ void Depot::note_refusal(const Edition& of_city) {
     if (city->version > own.version && !CityHistory(city->history).may_have_had(own)) return;
   }
   const std::scoped_lock lock(mutex_);
-  city_excused_ = of_city.head.stamp;
+  city_excused_ = of_city.head.id;
 }
 
 Result<Bytes> Depot::on_offer(uint64_t giver, ByteReader& in, Instant now) {
@@ -220,16 +220,15 @@ Result<Bytes> Depot::on_offer(uint64_t giver, ByteReader& in, Instant now) {
   const std::unique_lock lock(arrival.mutex, std::try_to_lock);
   if (!lock) return Bytes{raw(Progress::kBusy)};
   const auto own = held()[raw(head.part)];  // which changes only under that lock
-  if (own && own->head.stamp == head.stamp) return Bytes{raw(Progress::kTaken)};
-  if (own && head.stamp.version <= own->head.stamp.version)
-    return fail("version {} is not newer than the one in use, {}", head.stamp.version,
-                own->head.stamp.version);
+  if (own && own->head.id == head.id) return Bytes{raw(Progress::kTaken)};
+  if (own && head.id.version <= own->head.id.version)
+    return fail("version {} is not newer than the one in use, {}", head.id.version, own->head.id.version);
   if (own && head.part == Part::kSettings && head.expiry_max == WallTime{} &&
       own->head.expiry_max != WallTime{})
     return fail(
         "cars would pass over settings that 0.6.0 has signed; run a later release's `sidelink apply`");
   if (giver != arrival.giver && now - arrival.heard < kTurnLasts &&
-      head.stamp.version <= arrival.head.stamp.version)
+      head.id.version <= arrival.head.id.version)
     return Bytes{raw(Progress::kBusy)};
   for (size_t i = 0; own && i < own->chunks.size(); ++i) arrival.chunks[own->head.hashes[i]] = own->chunks[i];
   std::map<wire::Digest, Chunk> wanted;
@@ -247,7 +246,7 @@ Result<Bytes> Depot::on_chunks(uint64_t giver, ByteReader& in, Instant now) {
   if (!in.ok() || part >= kParts.size()) return fail("{}", kMalformed);
   Arrival& arrival = arrivals_[part];
   const std::scoped_lock lock(arrival.mutex);
-  if (giver != arrival.giver || arrival.heard == kLongAgo || digest != arrival.head.stamp.digest)
+  if (giver != arrival.giver || arrival.heard == kLongAgo || digest != arrival.head.id.digest)
     return Bytes{raw(Progress::kBusy)};
   while (in.remaining() > 0) {
     const ByteView chunk = in.get_bytes(in.get_varint());
@@ -297,12 +296,12 @@ bool ends_a_delivery(std::string_view request) {
   return ByteReader(bytes_of(request)).get<Verb>() == Verb::kIsSaved;
 }
 
-Result<Stamps> stamps_at(const DepotCall& call) {
-  return send(call, {raw(Verb::kStamps)}).and_then(stamps_in);
+Result<EditionIds> edition_ids_at(const DepotCall& call) {
+  return send(call, {raw(Verb::kStamps)}).and_then(edition_ids_in);
 }
 
-Result<Stamps> stamps_in_use_at(const DepotCall& call) {
-  return send(call, {raw(Verb::kStampsInUse)}).and_then(stamps_in);
+Result<EditionIds> edition_ids_in_use_at(const DepotCall& call) {
+  return send(call, {raw(Verb::kStampsInUse)}).and_then(edition_ids_in);
 }
 
 Result<Layout> layout_in_use_at(const DepotCall& call) {
@@ -365,7 +364,7 @@ Result<bool> hand_over(const Edition& edition, const DepotCall& call, const std:
     if (!in.ok()) return fail("{}", kMalformed);
     if (progress != Progress::kLacking) return progress == Progress::kTaken;
     request = {raw(Verb::kChunks), raw(edition.head.part)};
-    out.put(edition.head.stamp.digest);
+    out.put(edition.head.id.digest);
     while (in.remaining() > 0) {
       const uint64_t index = in.get_varint();
       if (!in.ok() || index >= edition.chunks.size()) return fail("{}", kMalformed);

@@ -24,7 +24,7 @@ class Depot {
     std::function<wire::Trust()> trust;
     std::function<Result<>(const std::shared_ptr<const Edition>&)> take;  // puts it to use, or refuses it
     std::function<void()> on_change;
-    std::function<Stamp()> city_in_use;
+    std::function<EditionId()> city_in_use;
     std::function<Result<>(const wire::Trust&)> take_records;
     std::function<Result<bool>()> saved;  // whether all that was taken is on the disk by now
     std::function<Layout()> layout_in_use{};
@@ -58,15 +58,15 @@ class Depot {
   std::array<Arrival, kParts.size()> arrivals_;
   mutable std::mutex mutex_;
   Editions held_;
-  std::map<uint64_t, Stamp> cities_offered_;  // by each giver, if newer than the one that is held
-  Stamp city_excused_{};                      // it was refused, but not as an older folder's
+  std::map<uint64_t, EditionId> cities_offered_;  // by each giver, if newer than the one that is held
+  EditionId city_excused_{};                      // it was refused, but not as an older folder's
   // Both digests when a merge last gave that peer nothing. Sets can differ for good, by a record that one end
   // does not believe or need.
   std::map<SiteId, std::string> in_vain_;
 };
 
 bool asks_only_for_records(
-    std::string_view request);  // or for the stamps that say whether there are new ones
+    std::string_view request);  // or for the edition ids that say whether there are new ones
 bool asks_only_for_settings(std::string_view request);
 bool ends_a_delivery(std::string_view request);
 
@@ -75,8 +75,8 @@ bool ends_a_delivery(std::string_view request);
 void take_from_peer(wire::Trust& trust, const std::vector<Bytes>& theirs);
 
 // The giver's end.
-Result<Stamps> stamps_at(const DepotCall& call);
-Result<Stamps> stamps_in_use_at(const DepotCall& call);  // its city may have come as a file
+Result<EditionIds> edition_ids_at(const DepotCall& call);
+Result<EditionIds> edition_ids_in_use_at(const DepotCall& call);  // its city may have come as a file
 Result<Layout> layout_in_use_at(const DepotCall& call);
 Result<bool> is_saved_at(const DepotCall& call);
 Result<wire::Slips> site_slips_at(const DepotCall& call);

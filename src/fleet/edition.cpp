@@ -32,7 +32,7 @@ class Cutter {
   void cut() {
     if (open_.empty()) return;
     Head& head = edition_.head;
-    head.stamp.digest = mix(head.stamp.digest ^ content_hash(head.hashes.emplace_back(wire::sha256(open_))));
+    head.id.digest = mix(head.id.digest ^ content_hash(head.hashes.emplace_back(wire::sha256(open_))));
     edition_.chunks.push_back(std::make_shared<const Bytes>(open_));
     open_.clear();
   }
@@ -45,8 +45,8 @@ class Cutter {
 void put_unsigned(ByteWriter& out, const Head& head) {
   out.put(kFormat);
   out.put(head.part);
-  out.put(head.stamp.version);
-  out.put(head.stamp.digest);
+  out.put(head.id.version);
+  out.put(head.id.digest);
   out.put_bytes(head.root);
   out.put_varint(head.key_records.size());
   for (const Bytes& record : head.key_records) {
@@ -121,25 +121,25 @@ size_t Edition::bytes() const {
 }
 
 void Edition::sign(uint32_t version, const wire::Fleet& fleet) {
-  head.stamp.version = version;
+  head.id.version = version;
   head.root = fleet.trust().root().key;
   head.key_records = fleet.trust().key_records();
   head.signature = fleet.keys().sign(signed_part(head));
 }
 
 void Edition::sign(uint32_t version, const wire::Identity& signer, const wire::Trust& trust) {
-  head.stamp.version = version;
+  head.id.version = version;
   head.root = trust.root().key;
   head.key_records = trust.key_records();
   head.key_records.push_back(wire::signer_slip(signer.credential));
   head.signature = signer.sign(signed_part(head));
 }
 
-Stamps stamps_of(const Editions& editions) {
-  Stamps stamps;
-  std::ranges::transform(editions, stamps.begin(),
-                         [](const auto& each) { return each ? each->head.stamp : Stamp{}; });
-  return stamps;
+EditionIds edition_ids_of(const Editions& editions) {
+  EditionIds edition_ids;
+  std::ranges::transform(editions, edition_ids.begin(),
+                         [](const auto& each) { return each ? each->head.id : EditionId{}; });
+  return edition_ids;
 }
 
 Edition edition_of(const wire::City& city, std::string_view text) {
@@ -150,7 +150,7 @@ Edition edition_of(const wire::City& city, std::string_view text) {
     text.remove_prefix(line.size());
   }
   Edition edition = cutter.finish();
-  edition.head.stamp.digest = wire::digest_of(city);  // which no comment or line end changes
+  edition.head.id.digest = wire::digest_of(city);  // which no comment or line end changes
   return edition;
 }
 
@@ -185,7 +185,7 @@ Result<wire::City> city_in(const Edition& edition) {
   for (const Chunk& chunk : edition.chunks) text.append(chunk->begin(), chunk->end());
   Result<wire::City> city = wire::parse_city(text, "the delivered city file");
   if (city && (!wire::is_signed(*city, city->trust) ||
-               edition.head.stamp != Stamp{city->version, wire::digest_of(*city)}))
+               edition.head.id != EditionId{city->version, wire::digest_of(*city)}))
     return fail("the delivered city file is not as it was signed");
   return city;
 }

@@ -18,17 +18,17 @@ std::string_view name_of(Part part);
 
 inline constexpr size_t kChunkBytesMax = 128 << 10;
 
-struct Stamp {
+struct EditionId {
   uint32_t version = 0;  // 0: there is no edition
   uint64_t digest = 0;
 
-  friend bool operator==(const Stamp&, const Stamp&) = default;
+  friend bool operator==(const EditionId&, const EditionId&) = default;
 };
-using Stamps = std::array<Stamp, kParts.size()>;
+using EditionIds = std::array<EditionId, kParts.size()>;
 
 struct Head {
   Part part{};
-  Stamp stamp;
+  EditionId id;
   wire::PublicKey root{};
   std::vector<Bytes> key_records;  // for a relay that has missed a rotation, and last any signer_slip()
   WallTime expiry_max{};           // of its credentials; for settings, their date
@@ -51,7 +51,7 @@ struct Edition {
   void sign(uint32_t version, const wire::Identity& signer, const wire::Trust& trust);  // only settings
 };
 using Editions = std::array<std::shared_ptr<const Edition>, kParts.size()>;  // null where there is none
-Stamps stamps_of(const Editions& editions);
+EditionIds edition_ids_of(const Editions& editions);
 
 // These are not yet signed.
 Edition edition_of(const wire::City& city, std::string_view text);

@@ -22,9 +22,9 @@ struct Spread {
 
 // Whether the relay has the edition by now.
 Result<bool> look(const Edition& edition, const DepotCall& call, Spread& spread, Steady::time_point until) {
-  const Result<Stamps> stamps = stamps_at(call);
-  if (!stamps) return fail(stamps.error());
-  if ((*stamps)[raw(edition.head.part)] == edition.head.stamp) {
+  const Result<EditionIds> edition_ids = edition_ids_at(call);
+  if (!edition_ids) return fail(edition_ids.error());
+  if ((*edition_ids)[raw(edition.head.part)] == edition.head.id) {
     if (spread.stalls_at.load() != Steady::time_point{}) spread.stalls_at = Steady::now() + kStalledAfter;
     return true;
   }
@@ -52,11 +52,11 @@ std::map<SiteId, std::string> deliver(const Editions& editions, const std::map<S
   const Steady::time_point until = Steady::now() + patience;
   std::array<Spread, kParts.size()> spreads;
   const auto follow_all = [&](const DepotCall& call) -> std::string {
-    const Result<Stamps> before = stamps_at(call);
+    const Result<EditionIds> before = edition_ids_at(call);
     if (!before) return before.error().message;
     for (const Part part : kParts) {
       const auto& edition = editions[raw(part)];
-      if (!edition || edition->head.stamp == (*before)[raw(part)]) continue;
+      if (!edition || edition->head.id == (*before)[raw(part)]) continue;
       const Result<> has = await([&] { return look(*edition, call, spreads[raw(part)], until); }, until);
       if (!has) return fmt::format("it lacks the {}: {}", name_of(part), has.error().message);
     }

@@ -55,7 +55,7 @@ void Inquiry::ask_until_heard() {
 
 bool Inquiry::ask(SiteId peer) {
   const DepotCall call = connect_(peer);
-  const Result<Stamps> in_use = stamps_in_use_at(call);
+  const Result<EditionIds> in_use = edition_ids_in_use_at(call);
   if (!in_use) return false;
   const uint64_t digest = (*in_use)[raw(Part::kCity)].digest;
   std::unique_lock lock(mutex_);

@@ -128,10 +128,10 @@ Result<> Publication::load_last() {
 }
 
 void Publication::issue(Part part, const std::function<Edition(uint32_t)>& make,
-                        const std::vector<Stamps>& at_relays) {
-  const Stamp last = stamps_of(last_)[raw(part)];
+                        const std::vector<EditionIds>& at_relays) {
+  const EditionId last = edition_ids_of(last_)[raw(part)];
   uint32_t ahead = 0;
-  for (const Stamps& each : at_relays) {
+  for (const EditionIds& each : at_relays) {
     if (is_ahead(each[raw(part)], last)) ahead = std::max(ahead, each[raw(part)].version);
   }
   if (ahead > 0 && !overwrite_) {
@@ -165,7 +165,7 @@ Result<> Publication::read_list() {
   if (Result<> good = check_list(*list, city_.trust); !good) return good;
   credentials_ = edition_of(*list);
   const auto& last = last_[raw(Part::kCredentials)];
-  if (!last || credentials_.head.stamp.digest == last->head.stamp.digest || overwrite_) return {};
+  if (!last || credentials_.head.id.digest == last->head.id.digest || overwrite_) return {};
   const Result<bool> older =
       is_older(*list, folder_ / kKnownKeysName, credentials_.head.expiry_max, last->head.expiry_max);
   if (!older || !*older) return older.map([](bool) {});
@@ -196,15 +196,15 @@ Result<Publication> Publication::read(const std::filesystem::path& folder, bool 
 Edition Publication::dated_settings(uint32_t version, WallTime told) const {
   const auto& last = last_[raw(Part::kSettings)];
   WallTime date = last ? last->head.expiry_max : WallTime{};
-  if (date == WallTime{} || version != last->head.stamp.version)
+  if (date == WallTime{} || version != last->head.id.version)
     date = std::max({expiry_after(0), date + 1s, told + 1s});
   return settings_edition(*settings_, version, date, fleet_.keys());
 }
 
-void Publication::sign(const std::vector<Stamps>& at_relays, Told told) {
+void Publication::sign(const std::vector<EditionIds>& at_relays, Told told) {
   const auto of_settings = [&](uint32_t version) { return dated_settings(version, told.settings_date); };
   // A folder from before the first settings would otherwise leave the relays' in force.
-  const auto has_settings = [](const Stamps& each) { return each[raw(Part::kSettings)].version > 0; };
+  const auto has_settings = [](const EditionIds& each) { return each[raw(Part::kSettings)].version > 0; };
   lacks_settings_file_ =
       !settings_ && (told.has_revoked_settings || std::ranges::any_of(at_relays, has_settings));
   if (lacks_settings_file_) settings_ = *parse_settings(kNoSettings, kSettingsName);
@@ -234,7 +234,7 @@ Result<> Publication::remember() {
   }
   for (const Part part : {Part::kSettings, Part::kSites, Part::kCredentials}) {
     const auto& edition = editions_[raw(part)];
-    if (!edition || edition->head.stamp == stamps_of(last_)[raw(part)]) continue;
+    if (!edition || edition->head.id == edition_ids_of(last_)[raw(part)]) continue;
     Result<> saved = save_edition(change_.draft_of(applied_path(folder_, part)),
                                   part == Part::kCredentials ? Edition{edition->head} : *edition);
     if (!saved) return saved;
@@ -243,7 +243,7 @@ Result<> Publication::remember() {
   if (Result<> committed = changed ? change_.commit() : Result<>(); !committed) return committed;
   const Edition& of_city = *editions_[raw(Part::kCity)];
   const auto last = load_edition(folder_ / kCityAppliedName).value_or(nullptr);
-  if (!last || last->head.stamp != of_city.head.stamp)
+  if (!last || last->head.id != of_city.head.id)
     std::ignore = save_edition(folder_ / kCityAppliedName, of_city);
   return {};
 }

@@ -33,7 +33,7 @@ class Publication {
   static Result<Publication> read(const std::filesystem::path& folder, bool overwrite);
   // `at_relays` is what each relay that answers has. If one is ahead of the folder, that part is left out,
   // unless the folder is to overwrite them.
-  void sign(const std::vector<Stamps>& at_relays, Told told);
+  void sign(const std::vector<EditionIds>& at_relays, Told told);
 
   const wire::City& city() const { return city_; }
   const Editions& editions() const { return editions_; }
@@ -57,7 +57,8 @@ class Publication {
   Result<> read_list();
   Edition dated_settings(uint32_t version, WallTime told) const;
   // `make` gives the part as it would be under some version, which is the last one or a new one.
-  void issue(Part part, const std::function<Edition(uint32_t)>& make, const std::vector<Stamps>& at_relays);
+  void issue(Part part, const std::function<Edition(uint32_t)>& make,
+             const std::vector<EditionIds>& at_relays);
 
   std::filesystem::path folder_;
   FolderChange change_;

@@ -48,18 +48,18 @@ Result<SettingsAtRelays> read_settings_at(Survey& survey, const wire::Trust& tru
     const Head& head = edition->head;
     if (const auto signer = signer_of(head);
         signer && trust.revoked(signer->role, signer->id, signer->serial)) {
-      all.revoked[head.stamp.digest] = signer->id;
+      all.revoked[head.id.digest] = signer->id;
       continue;
     }
     all.date_max = std::max(all.date_max, head.expiry_max);
-    if (!all.newest || head.stamp.version > all.newest->head.stamp.version) all.newest = std::move(*edition);
+    if (!all.newest || head.id.version > all.newest->head.id.version) all.newest = std::move(*edition);
   }
   return all;
 }
 
 bool folder_should_take(const std::filesystem::path& folder, const Edition& theirs) {
   const auto last = last_applied(folder, Part::kSettings);
-  if (!last || !text_in(theirs) || (*last && !is_ahead(theirs.head.stamp, (*last)->head.stamp))) return false;
+  if (!last || !text_in(theirs) || (*last && !is_ahead(theirs.head.id, (*last)->head.id))) return false;
   if (std::error_code error; !std::filesystem::exists(folder / kSettingsName, error)) return !error;
   const Result<std::string> own = read_text_file(folder / kSettingsName);
   return own && (*own == text_in(theirs) || (*last && *own == text_in(**last)));
@@ -82,9 +82,9 @@ Result<Edition> sign_as_operator(const std::filesystem::path& folder, const Sett
                                  const SettingsAtRelays& at_relays, bool overwrite) {
   const std::optional<Edition>& theirs = at_relays.newest;
   const auto last = last_applied(folder, Part::kSettings).value_or(nullptr);
-  const Stamp own = last ? last->head.stamp : Stamp{};
-  const bool behind = theirs && is_ahead(theirs->head.stamp, own);
-  if (theirs && text_in(*theirs) == plan.text && theirs->head.stamp.version >= own.version &&
+  const EditionId own = last ? last->head.id : EditionId{};
+  const bool behind = theirs && is_ahead(theirs->head.id, own);
+  if (theirs && text_in(*theirs) == plan.text && theirs->head.id.version >= own.version &&
       check_head(theirs->head, trust))
     return *theirs;
   if (behind && !overwrite)
@@ -92,8 +92,8 @@ Result<Edition> sign_as_operator(const std::filesystem::path& folder, const Sett
         "{0} has changed, but so have the relays' settings, which are now version {1}. Move your file away, "
         "run "
         "this again to fetch theirs, and make your change in that; or replace theirs with --overwrite",
-        kSettingsName, theirs->head.stamp.version);
-  const uint32_t version = std::max(own.version, theirs ? theirs->head.stamp.version : 0) + 1;
+        kSettingsName, theirs->head.id.version);
+  const uint32_t version = std::max(own.version, theirs ? theirs->head.id.version : 0) + 1;
   const WallTime date =
       std::max({expiry_after(0), at_relays.date_max + 1s, last ? last->head.expiry_max + 1s : WallTime{}});
   Edition edition = settings_edition(

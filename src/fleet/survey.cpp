@@ -10,8 +10,8 @@ namespace {
 
 constexpr Duration kStragglersWait = 300ms;
 
-// Whether the city with that stamp and those records differs from ours in nothing else.
-bool has_same_sites(wire::City own, const Stamp& theirs, const std::vector<Bytes>& records) {
+// Whether the city with that edition id and those records differs from ours in nothing else.
+bool has_same_sites(wire::City own, const EditionId& theirs, const std::vector<Bytes>& records) {
   own.version = theirs.version;
   own.trust = wire::Trust(own.trust.root());
   for (const Bytes& record : records) own.trust.apply_revocations(record);
@@ -20,21 +20,23 @@ bool has_same_sites(wire::City own, const Stamp& theirs, const std::vector<Bytes
 
 // Relays that are behind a city which the folder has applied are stale, or have been put back. But the city
 // file may have been put back too, from a backup.
-Stamp settled_by(const std::optional<wire::City>& applied, const Stamp& own, const CityHistory& history) {
+EditionId settled_by(const std::optional<wire::City>& applied, const EditionId& own,
+                     const CityHistory& history) {
   if (!applied) return {};
-  const Stamp stamp{applied->version, wire::digest_of(*applied)};
-  return stamp == own || history.surely_follows(stamp.digest, layout_of(*applied)) ? stamp : Stamp{};
+  const EditionId edition_id{applied->version, wire::digest_of(*applied)};
+  return edition_id == own || history.surely_follows(edition_id.digest, layout_of(*applied)) ? edition_id
+                                                                                             : EditionId{};
 }
 
 // The delivery that brought the city in use. Nothing, if that came as a file.
-std::optional<Stamp> delivered_as(const Stamp& in_use, const DepotCall& relay) {
-  const Stamp delivered = stamps_at(relay).value_or(Stamps{})[raw(Part::kCity)];
+std::optional<EditionId> delivered_as(const EditionId& in_use, const DepotCall& relay) {
+  const EditionId delivered = edition_ids_at(relay).value_or(EditionIds{})[raw(Part::kCity)];
   return delivered.version == in_use.version ? std::optional(delivered) : std::nullopt;
 }
 
 }  // namespace
 
-bool is_ahead(const Stamp& theirs, const Stamp& ours) {
+bool is_ahead(const EditionId& theirs, const EditionId& ours) {
   return theirs.version >= ours.version && theirs != ours;
 }
 
@@ -49,14 +51,14 @@ void Survey::ask_all() {
 }
 
 void Survey::ask(SiteId site) {
-  const Result<Stamps> in_use = stamps_in_use_at(relays_.at(site));
+  const Result<EditionIds> in_use = edition_ids_in_use_at(relays_.at(site));
   const std::scoped_lock lock(mutex_);
   ++ended_;
   if (in_use) answers_[site] = *in_use;
   changed_.notify_all();
 }
 
-std::map<SiteId, Stamps> Survey::answers() {
+std::map<SiteId, EditionIds> Survey::answers() {
   std::unique_lock lock(mutex_);
   const auto settled = [&] { return ended_ == relays_.size() || answers_.size() >= wanted_; };
   changed_.wait(lock, settled);
@@ -72,20 +74,20 @@ std::map<SiteId, Stamps> Survey::answers() {
 
 Fleetwide Survey::compare_with(const wire::City& city, const std::optional<wire::City>& applied) {
   Fleetwide all;
-  const Stamp own{city.version, wire::digest_of(city)};
+  const EditionId own{city.version, wire::digest_of(city)};
   const CityHistory history(city.history);
-  const Stamp settled = settled_by(applied, own, history);
-  const auto comes_from = [&](const Stamp& theirs, const std::optional<Layout>& layout) {
+  const EditionId settled = settled_by(applied, own, history);
+  const auto comes_from = [&](const EditionId& theirs, const std::optional<Layout>& layout) {
     return theirs == own || !is_ahead(theirs, settled) || history.surely_follows(theirs.digest, layout);
   };
   std::set<uint64_t> followed;
   std::set<uint64_t> judged;
   std::set<uint64_t> read;
   std::set<Bytes> records;
-  const std::map<SiteId, Stamps> in_use = answers();
+  const std::map<SiteId, EditionIds> in_use = answers();
   for (const auto& [site, held] : in_use) {
     const DepotCall& relay = relays_.at(site);
-    const Stamp theirs = all.stamps.emplace_back(held)[raw(Part::kCity)];
+    const EditionId theirs = all.edition_ids.emplace_back(held)[raw(Part::kCity)];
     all.city_version_max = std::max(all.city_version_max, theirs.version);
     all.city_is_ahead |= is_ahead(theirs, own);
     bool follows = theirs == own;
@@ -117,16 +119,16 @@ Fleetwide Survey::compare_with(const wire::City& city, const std::optional<wire:
   for (const Bytes& record : records) both.apply_revocations(record);
   all.city_is_ahead |= !city.trust.extends(both);
   uint32_t unknown_max = 0;  // the latest version of theirs that ours is not seen to come from
-  for (const Stamps& held : all.stamps) {
-    const Stamp& theirs = held[raw(Part::kCity)];
+  for (const EditionIds& held : all.edition_ids) {
+    const EditionId& theirs = held[raw(Part::kCity)];
     if (!followed.contains(theirs.digest)) unknown_max = std::max(unknown_max, theirs.version);
   }
   // A later delivery shows those relays to be stale. A file that was copied by hand was compared with
   // nothing.
   const auto vouches = [&](const auto& each) {
-    const Stamp& theirs = each.second[raw(Part::kCity)];
+    const EditionId& theirs = each.second[raw(Part::kCity)];
     if (!followed.contains(theirs.digest) || theirs.version < unknown_max) return false;
-    const std::optional<Stamp> given = delivered_as(theirs, relays_.at(each.first));
+    const std::optional<EditionId> given = delivered_as(theirs, relays_.at(each.first));
     return given && (*given == theirs || comes_from(*given, std::nullopt));
   };
   all.is_guess = !all.city_is_ahead && unknown_max > 0 && std::ranges::none_of(in_use, vouches);
@@ -135,7 +137,7 @@ Fleetwide Survey::compare_with(const wire::City& city, const std::optional<wire:
 }
 
 Result<wire::Slips> Survey::newest_sites() {
-  const std::map<SiteId, Stamps> all = answers();
+  const std::map<SiteId, EditionIds> all = answers();
   const auto newest = std::ranges::max_element(
       all, {}, [](const auto& each) { return each.second[raw(Part::kSites)].version; });
   return newest == all.end() ? wire::Slips() : site_slips_at(relays_.at(newest->first));

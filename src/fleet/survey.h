@@ -12,7 +12,7 @@ using Depots = std::map<SiteId, DepotCall>;
 
 // Of the relays that answer, all together.
 struct Fleetwide {
-  std::vector<Stamps> stamps;  // each with the city that is in use, which may have come as a file
+  std::vector<EditionIds> edition_ids;  // each with the city that is in use, which may have come as a file
   std::vector<Bytes> records;
   uint32_t city_version_max = 0;
   bool city_is_ahead = false;  // or may be
@@ -35,14 +35,14 @@ class Survey {
  private:
   void ask_all();
   void ask(SiteId site);
-  std::map<SiteId, Stamps> answers();
+  std::map<SiteId, EditionIds> answers();
 
   Depots relays_;
   Depots last_resort_;
   const size_t wanted_;
   std::mutex mutex_;
   std::condition_variable changed_;
-  std::map<SiteId, Stamps> answers_;
+  std::map<SiteId, EditionIds> answers_;
   size_t ended_ = 0;
   bool waited_ = false;  // for stragglers
   std::vector<std::jthread> threads_;
@@ -52,6 +52,6 @@ class Survey {
 std::map<SiteId, std::string> give_revocations(const wire::Trust& trust, const EarlierKeys& earlier,
                                                const Depots& relays);
 
-bool is_ahead(const Stamp& theirs, const Stamp& ours);
+bool is_ahead(const EditionId& theirs, const EditionId& ours);
 
 }  // namespace sidelink::fleet

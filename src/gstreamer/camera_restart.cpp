@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "driver_chain.h"
-#include "driver_stamps.h"
+#include "driver_timestamps.h"
 #include "elements.h"
 #include "key_frames.h"
 #include "watcher.h"
@@ -25,7 +25,7 @@ struct Gaps {
 
   int64_t fed_ns = 0;  // when it last gave a picture
   int64_t excess_ns = 0;
-  DriverStamps stamps{};
+  DriverTimestamps stamps{};
   DriverChain chain{};
   KeyFrames keys{};
   std::atomic<bool> restarting = false;

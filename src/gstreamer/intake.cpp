@@ -60,7 +60,7 @@ void take(Intake& intake, GstPad* input, GstBuffer* buffer) {
   g_autoptr(GstElement) element = gst_pad_get_parent_element(input);
   const int64_t lead_ns = element != nullptr ? running_lead(element).value_or(0) : 0;
   const int64_t stamp_ns = running_time_at(input, *buffer).value_or(now_ns + lead_ns);
-  // A jitter buffer smooths its stamps, so they can be a little ahead.
+  // A jitter buffer smooths its timestamps, so they can be a little ahead.
   const int64_t read_ns = std::min(now_ns, stamp_ns - lead_ns);
   const std::lock_guard lock(intake.mutex);
   bool sound = true;
@@ -267,7 +267,7 @@ std::optional<int64_t> came_in_by(const Way& way, const std::optional<Origin>& o
   // videorate holds each picture until the next has come, and nothing shows which of the two it gives.
   if (intake == nullptr) return evens_the_rate(way) ? std::nullopt : std::optional(origin->earliest_ns);
   const std::lock_guard lock(intake->mutex);
-  // A parser or a decoder may move a stamp on by a picture.
+  // A parser or a decoder may move a timestamp on by a picture.
   if (origin->first_ns - lead_ns <= intake->doubted_ns + kFrameLife) return std::nullopt;
   if (!intake->ages) return origin->earliest_ns;
   for (const std::shared_ptr<GstPad>& input : way.report_inputs)

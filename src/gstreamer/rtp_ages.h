@@ -46,7 +46,7 @@ class RtpAges {
   }
 
   // When the picture that was stamped so would have begun to come, had it not waited. A parser may have moved
-  // that stamp off its packets', and then any picture near it may be the one.
+  // that timestamp off its packets', and then any picture near it may be the one.
   std::optional<int64_t> due_by(int64_t stamp_ns) const {
     const auto own = std::find_if(pictures_.rbegin(), pictures_.rend(), [&](const Picture& picture) {
       return picture.first_ns <= stamp_ns && stamp_ns <= picture.last_ns;

@@ -69,7 +69,7 @@ class RtpChain {
 
  private:
   std::optional<RtpHeader> last_;
-  std::optional<uint64_t> whole_from_;  // the stamp of the first picture that began after the last loss
+  std::optional<uint64_t> whole_from_;  // the timestamp of the first picture that began after the last loss
   bool whole_ = false;
 };
 

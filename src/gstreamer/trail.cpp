@@ -70,7 +70,7 @@ Passings& passings_at(GstPad* pad, GstPadProbeCallback probe) {
   return watcher_at<Passings>(pad, GST_PAD_PROBE_TYPE_BUFFER, probe, std::deque<Passing>()).state;
 }
 
-// What came to that input of its element, of the picture that left it. One with no stamp was not drawn.
+// What came to that input of its element, of the picture that left it. One with no timestamp was not drawn.
 std::optional<Passing> before(GstPad* input, GstElement* element, const std::optional<Passing>& after) {
   Passings& came = passings_at(input, watch_input);
   g_autoptr(GstPad) output =

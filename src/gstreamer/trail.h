@@ -12,12 +12,12 @@ namespace sidelink::gstreamer {
 // In running time.
 struct Origin {
   bool drawn = true;        // a mixer may have had no picture from that way
-  int64_t first_ns = 0;     // the stamp with which it came in
+  int64_t first_ns = 0;     // the timestamp with which it came in
   int64_t earliest_ns = 0;  // of all that it has had
 };
 
-// Of the picture that is at that way's end, with that stamp. None if it cannot be followed, as at the first
-// call, which begins to watch the way.
+// Of the picture that is at that way's end, with that timestamp. None if it cannot be followed, as at the
+// first call, which begins to watch the way.
 std::optional<Origin> origin_of(const Way& way, GstClockTime pts, int64_t running_ns);
 
 bool has_pictures(GstPad* input);

@@ -9,7 +9,7 @@ bool Forwarder::on_upload(Session& from, ByteView body, Moment moment) {
   if (!upload) return false;
   const wire::Grant& grant = upload->grant;
   context_.counters.add(Counter::kUploads);
-  from.cell->observe(from.stream, wire::stamp(moment.now) - grant.sent, body.size(), moment.now);
+  from.cell->observe(from.stream, wire::timestamp_of(moment.now) - grant.sent, body.size(), moment.now);
 
   const Instant send_by = wire::unwrap(grant.send_by, moment.now);
   if (send_by < moment.now) from.refused_late = true;

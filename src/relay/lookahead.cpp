@@ -21,7 +21,7 @@ void Lookahead::add(const wire::CellularDatagram& datagram) {
     way.receivers = {datagram.car};
   } else if (datagram.kind == wire::Kind::kUpload) {
     ByteReader in(datagram.body);
-    in.get_bytes(2 * sizeof(wire::Stamp));
+    in.get_bytes(2 * sizeof(wire::Timestamp));
     way.receivers = wire::get_receivers(in);
   } else if (datagram.kind == wire::Kind::kAnswerUp) {
     if (const auto message = wire::parse_up_message(datagram))

@@ -128,7 +128,7 @@ wire::Reply Sessions::status(const Session& session, Instant now) const {
       .more_revocations = session.renewal_waits || has_news(session),
       .echo = session.echo,
       .held = now - session.echo_arrived};
-  if (!session.is_seat()) reply.status = {wire::stamp(now), context_.room(session.cell->room(now))};
+  if (!session.is_seat()) reply.status = {wire::timestamp_of(now), context_.room(session.cell->room(now))};
   return reply;
 }
 

@@ -63,7 +63,7 @@ void put_option(ByteWriter& out, Option type, ByteView value) {
   put_sized(out, value);
 }
 
-Grant get_grant(ByteReader& in) { return {in.get<Stamp>(), in.get<Stamp>(), get_receivers(in)}; }
+Grant get_grant(ByteReader& in) { return {in.get<Timestamp>(), in.get<Timestamp>(), get_receivers(in)}; }
 
 void put_grant(ByteWriter& out, const Grant& grant) {
   out.put(grant.sent);
@@ -171,7 +171,7 @@ Reply get_reply(ByteReader& in) {
   reply.echo = in.get<uint16_t>();
   reply.held = in.get<uint16_t>() * kHeldUnit;
   if (has_greeting) reply.greeting = {in.get<uint64_t>(), get_wall_time(in)};
-  if (has_status) reply.status = {in.get<Stamp>(), in.get<CellRoom>()};
+  if (has_status) reply.status = {in.get<Timestamp>(), in.get<CellRoom>()};
   if (has_saved) reply.saved_report = in.get<ReportNumber>();
   if (has_count) reply.down_count = std::min(in.get_varint(), kDownCountMax);
   return reply;

@@ -142,7 +142,7 @@ struct Reply {
   };
   // What only a sender needs.
   struct Status {
-    Stamp sent{};
+    Timestamp sent{};
     CellRoom room = kRoomFull;
   };
 
@@ -217,8 +217,8 @@ void put_receivers(ByteWriter& out, const Receivers& receivers);
 
 // The sender's leave to send packets on. Its instants are on the relay's clock.
 struct Grant {
-  Stamp sent{};
-  Stamp send_by{};
+  Timestamp sent{};
+  Timestamp send_by{};
   Receivers receivers;
 };
 

@@ -10,8 +10,8 @@ namespace sidelink::wire {
 
 // One message from the peer: when it left, on the peer's clock, and when it arrived, on ours.
 struct ClockSample {
-  Stamp sent{};
-  Stamp arrived{};
+  Timestamp sent{};
+  Timestamp arrived{};
 };
 
 class ClockBound {
@@ -28,12 +28,12 @@ class ClockBound {
 
   // The peer's clock read `theirs` some time after ours read `ours`. The bound must not say that it read
   // more.
-  bool is_refuted_by(Stamp ours, Stamp theirs) const { return best_ && to_peer(ours) - theirs > 0us; }
+  bool is_refuted_by(Timestamp ours, Timestamp theirs) const { return best_ && to_peer(ours) - theirs > 0us; }
 
   // The peer's clock reads at least this when ours reads `ours`. Early by the best sample's delay.
-  Stamp to_peer(Stamp ours) const { return translate(*best_, ours); }
+  Timestamp to_peer(Timestamp ours) const { return translate(*best_, ours); }
 
-  static Stamp translate(ClockSample by, Stamp ours) {
+  static Timestamp translate(ClockSample by, Timestamp ours) {
     const Duration since = ours - by.arrived;
     return by.sent + (since - std::chrono::abs(since) / kDriftDivisor - 2us);
   }

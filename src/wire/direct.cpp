@@ -58,7 +58,7 @@ void put_requests(ByteWriter& out, const Feedback& feedback) {
 Feedback::Delivered get_delivered(ByteReader& in, PrivateFields& from_end) {
   bool repair = false;
   get_flags(in, repair);
-  return {repair, in.get<uint16_t>(), get_private<Stamp>(in, from_end), in.get<uint8_t>() * kSpacingUnit};
+  return {repair, in.get<uint16_t>(), get_private<Timestamp>(in, from_end), in.get<uint8_t>() * kSpacingUnit};
 }
 
 void put_delivered(ByteWriter& out, const Feedback::Delivered& delivered) {
@@ -117,7 +117,7 @@ std::optional<Feedback> get_feedback(ByteView sealed, PrivateFields& from_end) {
   bool has_delivered = false;
   get_flags(in, feedback.leaving, feedback.key_wanted, feedback.unreachable, feedback.searching,
             feedback.notice_wanted, has_decoded, has_requests, has_delivered);
-  feedback.sent = get_private<Stamp>(in, from_end);
+  feedback.sent = get_private<Timestamp>(in, from_end);
   feedback.spent = in.get_varint();
   feedback.returned = in.get_varint();
   feedback.burst_loss = in.get<uint8_t>() / double{UINT8_MAX};
@@ -242,9 +242,9 @@ std::optional<Notice> parse_notice(ByteView sealed) {
   if (has_timing) notice.timing = get_timing(in);
   if (in.remaining() > key_bytes) notice.trouble = in.get<SenderTrouble>();
   if (in.remaining() > key_bytes) notice.refusal = in.get<MissCause>();
-  if (in.remaining() > key_bytes) notice.sent = in.get<Stamp>();
+  if (in.remaining() > key_bytes) notice.sent = in.get<Timestamp>();
   if (notice.sent && in.remaining() > key_bytes)
-    notice.shared_time = {*notice.sent, in.get<Stamp>(), in.get<uint8_t>() * kClockUnit};
+    notice.shared_time = {*notice.sent, in.get<Timestamp>(), in.get<uint8_t>() * kClockUnit};
   if (!in.ok() || in.remaining() < key_bytes) return {};
   if (has_key) notice.key = ByteReader(sealed.last(key_bytes + kTagBytes)).get_array<sizeof(Key)>();
   return notice;
@@ -258,7 +258,7 @@ void put_notice(ByteWriter& out, const Notice& notice) {
   out.put(notice.site);
   if (notice.summons) out.put(*notice.summons);
   if (notice.timing) put_timing(out, *notice.timing);
-  const std::optional<Stamp> sent = notice.shared_time ? notice.shared_time->own : notice.sent;
+  const std::optional<Timestamp> sent = notice.shared_time ? notice.shared_time->own : notice.sent;
   const bool has_refusal = notice.refusal != MissCause::kNone || sent;
   if (has_refusal || notice.trouble != SenderTrouble::kNone) out.put(notice.trouble);
   if (has_refusal) out.put(notice.refusal);
@@ -271,7 +271,7 @@ void put_notice(ByteWriter& out, const Notice& notice) {
 }
 
 Notice::Timing get_timing(ByteReader& in) {
-  return {{in.get<Stamp>(), in.get<Stamp>()}, in.get<FrameNumber>(), in.get<Stamp>()};
+  return {{in.get<Timestamp>(), in.get<Timestamp>()}, in.get<FrameNumber>(), in.get<Timestamp>()};
 }
 
 void put_timing(ByteWriter& out, const Notice::Timing& timing) {

@@ -54,7 +54,7 @@ struct Feedback {
   struct Delivered {
     bool repair = false;
     uint16_t number = 0;  // the low bits of the repair's frame, or of the answered probe's counter
-    Stamp arrived{};
+    Timestamp arrived{};
     Duration spacing{};  // between the full packets of one repair, usually
   };
 
@@ -71,7 +71,7 @@ struct Feedback {
   };
 
   uint32_t counter = 0;
-  Stamp sent{};
+  Timestamp sent{};
   uint64_t spent = 0;     // of its credit, in all
   uint64_t returned = 0;  // and handed back
   bool leaving = false;
@@ -107,7 +107,7 @@ struct Notice {
   struct Timing {
     ClockSample clock;  // the receiver's quickest message
     FrameNumber newest = 0;
-    Stamp capture{};  // of the newest frame
+    Timestamp capture{};  // of the newest frame
   };
 
   uint32_t counter = 0;
@@ -123,7 +123,7 @@ struct Notice {
   MissCause refusal{};      // why a repair for this receiver was refused in the last second, if one was
   std::optional<SharedTime> shared_time;  // only on the direct link
   // The same. A shared time begins with it.
-  std::optional<Stamp> sent;
+  std::optional<Timestamp> sent;
   // With `rejoin`, the new key itself, which spares the join. It is the notice's last field, and its only
   // secret one: parse_notice() gives it still encrypted.
   std::optional<Key> key;

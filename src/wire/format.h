@@ -69,20 +69,22 @@ constexpr bool is_downlink(Kind kind) { return kind >= Kind::kAttached && kind <
 constexpr bool is_backhaul(Kind kind) { return kind >= Kind::kLink && kind <= Kind::kBackhaul; }
 
 // The low 32 bits of an instant, in microseconds. It wraps every 71 minutes.
-enum class Stamp : uint32_t {};
+enum class Timestamp : uint32_t {};
 
-constexpr Stamp stamp(Instant instant) { return static_cast<Stamp>(instant.time_since_epoch().count()); }
+constexpr Timestamp timestamp_of(Instant instant) {
+  return static_cast<Timestamp>(instant.time_since_epoch().count());
+}
 
-constexpr Duration operator-(Stamp a, Stamp b) {
+constexpr Duration operator-(Timestamp a, Timestamp b) {
   return Duration{static_cast<int32_t>(static_cast<uint32_t>(a) - static_cast<uint32_t>(b))};
 }
 
-constexpr Stamp operator+(Stamp at, Duration span) {
-  return static_cast<Stamp>(static_cast<uint32_t>(at) + static_cast<uint32_t>(span.count()));
+constexpr Timestamp operator+(Timestamp at, Duration span) {
+  return static_cast<Timestamp>(static_cast<uint32_t>(at) + static_cast<uint32_t>(span.count()));
 }
 
-// The instant with that stamp which is nearest to `near`.
-constexpr Instant unwrap(Stamp at, Instant near) { return near + (at - stamp(near)); }
+// The instant with that timestamp which is nearest to `near`.
+constexpr Instant unwrap(Timestamp at, Instant near) { return near + (at - timestamp_of(near)); }
 
 // How far one wrapping counter is ahead of another.
 constexpr int32_t ahead(uint32_t a, uint32_t b) { return static_cast<int32_t>(a - b); }

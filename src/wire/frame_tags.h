@@ -16,7 +16,7 @@ struct FrameLabel {
   static constexpr uint16_t kWholeFrame = 0xffff;
 
   FrameNumber number = 0;
-  Stamp capture{};
+  Timestamp capture{};
   uint16_t reference_distance = 0;
   uint16_t piece = kWholeFrame;
 };

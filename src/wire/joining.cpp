@@ -115,11 +115,11 @@ std::optional<Join> parse_join(ByteView payload) {
   return in.ok() ? std::optional(join) : std::nullopt;
 }
 
-// The stamp is its own nonce, so one nonce never covers two messages.
-Bytes stamp_join(Bytes datagram, const Key& key, Stamp sent) {
+// The timestamp is its own nonce, so one nonce never covers two messages.
+Bytes stamp_join(Bytes datagram, const Key& key, Timestamp sent) {
   const size_t start = datagram.size();
   ByteWriter(datagram).put(sent);
-  Sealer(key).seal(datagram, start, sizeof(Stamp), raw(sent));
+  Sealer(key).seal(datagram, start, sizeof(Timestamp), raw(sent));
   return datagram;
 }
 
@@ -127,11 +127,11 @@ ByteView handshake_in_join(ByteView body) {
   return body.first(body.size() - std::min(body.size(), kJoinStampBytes));
 }
 
-std::optional<Stamp> open_join_stamp(ByteView body, const Key& key) {
+std::optional<Timestamp> open_join_stamp(ByteView body, const Key& key) {
   if (body.size() < kJoinStampBytes) return {};
   const ByteView sealed = body.last(kJoinStampBytes);
-  const auto sent = ByteReader(sealed).get<Stamp>();
-  return Sealer(key).open(sealed, sizeof(Stamp), raw(sent), nullptr) ? std::optional(sent) : std::nullopt;
+  const auto sent = ByteReader(sealed).get<Timestamp>();
+  return Sealer(key).open(sealed, sizeof(Timestamp), raw(sent), nullptr) ? std::optional(sent) : std::nullopt;
 }
 
 Bytes encode(const Welcome& welcome) {

@@ -46,10 +46,10 @@ std::optional<Join> parse_join(ByteView payload);
 
 // Every copy of a join has the same handshake message, and then its own sending time, which gives the first
 // clock bound. The time has a tag under the handshake's first key: a later one would let stale frames pass.
-inline constexpr size_t kJoinStampBytes = sizeof(Stamp) + kTagBytes;
-Bytes stamp_join(Bytes datagram, const Key& key, Stamp sent);
+inline constexpr size_t kJoinStampBytes = sizeof(Timestamp) + kTagBytes;
+Bytes stamp_join(Bytes datagram, const Key& key, Timestamp sent);
 ByteView handshake_in_join(ByteView body);  // empty if the body is too short
-std::optional<Stamp> open_join_stamp(ByteView body, const Key& key);
+std::optional<Timestamp> open_join_stamp(ByteView body, const Key& key);
 
 inline constexpr size_t kWelcomeTagsMax = 2;
 

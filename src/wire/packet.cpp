@@ -20,7 +20,7 @@ std::optional<PacketHeader> parse_packet(ByteView packet) {
   const PacketHeader header{.frame = frame,
                             .index = static_cast<uint16_t>(place >> kIndexShift),
                             .count = static_cast<uint16_t>(place >> kCountShift & kCountMask),
-                            .capture = in.get<Stamp>(),
+                            .capture = in.get<Timestamp>(),
                             .reference_distance = in.get<uint16_t>(),
                             .more = (place & kMoreBit) != 0,
                             .piece_start = static_cast<uint16_t>(place & PacketHeader::kNoPiece)};

@@ -22,8 +22,8 @@ struct PacketHeader {
 
   FrameNumber frame = 0;
   uint16_t index = 0;
-  uint16_t count = 0;  // with `more`, only of the packets that were ready with this one or before it
-  Stamp capture{};     // on the sender's clock
+  uint16_t count = 0;   // with `more`, only of the packets that were ready with this one or before it
+  Timestamp capture{};  // on the sender's clock
   uint16_t reference_distance = 0;  // frames back; 0 if the frame stands alone
   // The frame is still being encoded. At least one more packet follows those counted, perhaps after a pause.
   bool more = false;

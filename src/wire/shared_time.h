@@ -6,8 +6,8 @@
 namespace sidelink::wire {
 
 struct SharedTime {
-  Stamp own{};       // the clock of its deadlines
-  Stamp wall{};      // the low bits of the microseconds since 1970
+  Timestamp own{};   // the clock of its deadlines
+  Timestamp wall{};  // the low bits of the microseconds since 1970
   Duration error{};  // the wall clock is within this of true time
 };
 

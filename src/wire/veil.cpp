@@ -61,7 +61,7 @@ void mask_fields(Span datagram, std::span<const Field> fields, const Key& key) {
 
 // The sender's clock would tell how long its computer has been up. Differences within a stream stay true.
 void shift_capture(Span datagram, size_t at, uint32_t by) {
-  if (datagram.size() < at + sizeof(Stamp)) return;
+  if (datagram.size() < at + sizeof(Timestamp)) return;
   overwrite(datagram.subspan(at), ByteReader(datagram.subspan(at)).get<uint32_t>() + by);
 }
 

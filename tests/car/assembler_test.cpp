@@ -89,7 +89,7 @@ class AssemblerTest : public testing::Test {
 
   SeededEntropy entropy{1};
   Context context{.entropy = entropy};
-  SenderClock clock{{wire::stamp(kBegin), wire::stamp(kBegin)}};
+  SenderClock clock{{wire::timestamp_of(kBegin), wire::timestamp_of(kBegin)}};
   Coverage coverage;
   Packetizer packetizer{entropy};
   wire::Sealer key{welcome().stream_key};
@@ -319,7 +319,8 @@ TEST_P(Shuffled, FramesComeWholeInOrderAfterTheirReferencesAndNoneInTimeIsHeldBa
   // The loss detector holds a place for each frame, so that a quick one cannot pass it unseen.
   std::vector<uint32_t> in_time;
   for (Instant now = kBegin; now < capture(kFrames + 20); now += 1ms) {
-    if ((now - kBegin) % 20ms == 0us) assembler.expect(kFirst + (now - kBegin) / 20ms, wire::stamp(now));
+    if ((now - kBegin) % 20ms == 0us)
+      assembler.expect(kFirst + (now - kBegin) / 20ms, wire::timestamp_of(now));
     for (auto [each, end] = arrivals.equal_range(now); each != end; ++each)
       ASSERT_NE(add(each->second), Outcome::kForged);
     for (const uint32_t place : deliver(now)) {

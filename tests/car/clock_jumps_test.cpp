@@ -115,42 +115,42 @@ TEST(KnownBugOfClocks, APauseWithinARoundTripMakesDeadlinesLateByLessThanANotice
 // Its notices have no time, but it gives a bound up after 1.6 s, and then tells of fresh feedback.
 TEST(SenderClock, AFreshSampleOfASenderOfTheLastReleaseRefutesALateBound) {
   const Instant start{1h};
-  car::SenderClock clock({wire::stamp(start), wire::Stamp{} + 1ms});
-  clock.on_notice({wire::stamp(start + 2s), wire::Stamp{} + 2011ms}, start + 2012ms);
+  car::SenderClock clock({wire::timestamp_of(start), wire::Timestamp{} + 1ms});
+  clock.on_notice({wire::timestamp_of(start + 2s), wire::Timestamp{} + 2011ms}, start + 2012ms);
   EXPECT_FALSE(clock.wants_join()) << "that feedback was only slow";
-  clock.on_notice({wire::stamp(start + 3s), wire::Stamp{} + 3011ms}, start + 3002ms);
+  clock.on_notice({wire::timestamp_of(start + 3s), wire::Timestamp{} + 3011ms}, start + 3002ms);
   EXPECT_TRUE(clock.wants_join());
 }
 
 TEST(SenderClock, KeepsATighterBoundThroughAJoinUnlessItWasRefuted) {
   const Instant start{1h};
-  const wire::Stamp theirs = wire::Stamp{} + 7s;
-  const wire::ClockSample slow{wire::stamp(start + 7s - 40ms), theirs};
+  const wire::Timestamp theirs = wire::Timestamp{} + 7s;
+  const wire::ClockSample slow{wire::timestamp_of(start + 7s - 40ms), theirs};
   const auto looseness_ms = [&](const car::SenderClock& clock) {
-    return to_ms(wire::stamp(start + 7s) - clock.to_ours(theirs));
+    return to_ms(wire::timestamp_of(start + 7s) - clock.to_ours(theirs));
   };
-  car::SenderClock clock({wire::stamp(start), wire::Stamp{}});
+  car::SenderClock clock({wire::timestamp_of(start), wire::Timestamp{}});
   car::SenderClock refuted = clock;
   clock.on_rejoin(slow);
   clock.on_notice(slow, start + 7s);
   EXPECT_NEAR(looseness_ms(clock), 3.5, 0.1);
 
   refuted.on_stamp(theirs, start + 6900ms);
-  refuted.on_rejoin({wire::stamp(start + 6800ms), theirs});
+  refuted.on_rejoin({wire::timestamp_of(start + 6800ms), theirs});
   EXPECT_NEAR(looseness_ms(refuted), 200, 0.1);
 }
 
 TEST(SenderClock, AsksToJoinAgainWhenAPacketComesBeforeItsCapture) {
   const Instant start{1h};
-  const wire::ClockSample sample{wire::stamp(start), wire::Stamp{}};
+  const wire::ClockSample sample{wire::timestamp_of(start), wire::Timestamp{}};
   car::SenderClock clock(sample);
-  const wire::Stamp capture = wire::Stamp{} + 1s;
+  const wire::Timestamp capture = wire::Timestamp{} + 1s;
   clock.on_stamp(capture, start + 1001ms);
   EXPECT_FALSE(clock.wants_join());
   clock.on_stamp(capture, start + 800ms);
   clock.on_notice(sample, start + 800ms);
   EXPECT_TRUE(clock.wants_join());
-  EXPECT_LT(clock.to_ours(capture + kFrameDeadline) - wire::stamp(start + 800ms), 0us);
+  EXPECT_LT(clock.to_ours(capture + kFrameDeadline) - wire::timestamp_of(start + 800ms), 0us);
 }
 
 }  // namespace

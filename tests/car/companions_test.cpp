@@ -25,7 +25,8 @@ struct CompanionsTest : testing::Test {
 
   Bytes feedback_of(const Companions& from, uint32_t counter,
                     std::vector<wire::Request> requests = {}) const {
-    wire::Feedback feedback{.counter = counter, .sent = wire::stamp(now), .requests = std::move(requests)};
+    wire::Feedback feedback{
+        .counter = counter, .sent = wire::timestamp_of(now), .requests = std::move(requests)};
     feedback.resends = {4ms, 400us};
     from.sign(feedback, now);
     Bytes bytes;

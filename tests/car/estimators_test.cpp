@@ -129,15 +129,15 @@ struct FrameClockTest : testing::Test {
   void frames(int count, Duration period) {
     for (int i = 0; i < count; ++i) {
       capture += period;
-      clock.observe_capture(++number, wire::stamp(capture));
+      clock.observe_capture(++number, wire::timestamp_of(capture));
       clock.observe_size({.count = 11});
-      clock.observe_end({.index = 10, .capture = wire::stamp(capture)}, capture + 7ms, 500us);
+      clock.observe_end({.index = 10, .capture = wire::timestamp_of(capture)}, capture + 7ms, 500us);
     }
   }
 
   FrameNumber number = UINT32_MAX - 50;
   Instant capture = kBegin;
-  FrameClock clock{number, wire::stamp(capture)};
+  FrameClock clock{number, wire::timestamp_of(capture)};
 };
 
 TEST_F(FrameClockTest, ItGuessesNothingBeforeItKnowsARhythm) {
@@ -151,7 +151,7 @@ TEST_F(FrameClockTest, EachFrameIsOverdueOnceJustAfterItShouldBeOver) {
     EXPECT_FALSE(clock.take_overdue(over));
     const FrameClock::Guess guess = clock.take_overdue(over + 1ms).value();
     EXPECT_EQ(guess.number, number + ahead);
-    EXPECT_EQ(guess.capture, wire::stamp(over - 7ms));
+    EXPECT_EQ(guess.capture, wire::timestamp_of(over - 7ms));
     EXPECT_FALSE(clock.take_overdue(over + 1ms));
   }
 }
@@ -186,7 +186,7 @@ TEST_F(FrameClockTest, ALongSilenceIsPassedOverInAFewGuesses) {
 TEST_F(FrameClockTest, AnOldFrameIsNoNewsAndANewOneEndsASuspension) {
   frames(100, 40ms);
   clock.suspend(capture + 200ms);
-  EXPECT_FALSE(clock.observe_capture(number - 1, wire::stamp(capture - 40ms)));
+  EXPECT_FALSE(clock.observe_capture(number - 1, wire::timestamp_of(capture - 40ms)));
   EXPECT_FALSE(clock.take_overdue(capture + 199ms));
   frames(1, 40ms);
   EXPECT_TRUE(clock.take_overdue(capture + 50ms));

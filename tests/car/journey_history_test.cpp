@@ -13,18 +13,18 @@ using Cargo = JourneyHistory::Cargo;
 constexpr Duration kLeft = 38ms;
 
 struct JourneyHistoryTest : testing::Test {
-  void tell(Instant at) { journeys.observe(arrivals.newest().value(), wire::stamp(at)); }
+  void tell(Instant at) { journeys.observe(arrivals.newest().value(), wire::timestamp_of(at)); }
 
   void notices(int count, Duration took) {
     for (int i = 0; i < count; ++i, now += 700ms) {
-      journeys.note_sent(Cargo::kAnswer, ++number, wire::stamp(now), now);
+      journeys.note_sent(Cargo::kAnswer, ++number, wire::timestamp_of(now), now);
       arrivals.note_answer(number, now + took);
       tell(now + took);
     }
   }
 
   void repair(uint16_t packets, Duration took, Duration spacing) {
-    journeys.note_sent(Cargo::kRepair, ++number, wire::stamp(now), now);
+    journeys.note_sent(Cargo::kRepair, ++number, wire::timestamp_of(now), now);
     for (uint16_t index = 0; index < packets; ++index)
       arrivals.note_repair({number, index, 100}, now + took + (index + 1) * spacing);
     now += 100ms;
@@ -37,7 +37,7 @@ struct JourneyHistoryTest : testing::Test {
     for (const Instant end = now + span; now < end; now += 33ms) {
       tell(now);
       if (chance() == 0) continue;
-      journeys.note_sent(Cargo::kRepair, ++number, wire::stamp(now), now);
+      journeys.note_sent(Cargo::kRepair, ++number, wire::timestamp_of(now), now);
       ++sent;
     }
     return sent;
@@ -63,7 +63,7 @@ TEST_F(JourneyHistoryTest, SoundingsThatMisledCountAgainOnceANarrowSpacingIsMeas
     }
   };
   const auto chance_after_a_quick_sounding = [&] {
-    journeys.note_sent(Cargo::kSounding, ++number, wire::stamp(now), now);
+    journeys.note_sent(Cargo::kSounding, ++number, wire::timestamp_of(now), now);
     arrivals.note_answer(number, now + 10ms);
     tell(now += 20ms);
     return chance(3);

@@ -157,7 +157,7 @@ TEST_F(Recovery, NoGrantRunsAheadOfTheRelaysClockWhileTheSendersLegJitters) {
       if (datagram.kind() == Kind::kUpload) {
         const wire::Grant grant =
             wire::parse_upload(wire::parse_cellular(datagram.bytes).value().body).value().grant;
-        EXPECT_LE(grant.sent - wire::stamp(trip->now()), 0us) << seed;
+        EXPECT_LE(grant.sent - wire::timestamp_of(trip->now()), 0us) << seed;
       }
       if (goes_down(datagram, kSender)) return Duration(20ms);
       return Duration(datagram.kind() == Kind::kAnswerUp && draw.next() % 2 == 0 ? draw.next() % 1'000'000

@@ -32,8 +32,8 @@ class SharedClock : public testing::Test {
   }
 
   void tell(CarId car, bool synchronised, Duration lie) {
-    const wire::SharedTime time{wire::stamp(trip.now() + trip.machine(car).clock_offset),
-                                wire::stamp(trip.now() - lie), 50us};
+    const wire::SharedTime time{wire::timestamp_of(trip.now() + trip.machine(car).clock_offset),
+                                wire::timestamp_of(trip.now() - lie), 50us};
     trip.car(car).set_shared_time(synchronised ? std::optional(time) : std::nullopt);
   }
 

@@ -37,7 +37,7 @@ struct Answers : testing::Test {
   void apply(const std::string& text) {
     settings = fleet::settings_edition(fleet::parse_settings(text, "s.toml").value(), 1, now, keys.keys());
     settings.sign(1, keys);
-    reports[0].status->editions["settings"] = {1, settings.head.stamp.digest};
+    reports[0].status->editions["settings"] = {1, settings.head.id.digest};
   }
 
   void read() {

@@ -9,10 +9,10 @@ namespace {
 // One such packet from a member of the fleet kept its receivers busy for seconds.
 TEST(FuzzFinding, ACaptureTimeFarInThePastImpliesFewLostFrames) {
   const Instant start{1h};
-  FrameClock clock(0, wire::stamp(start));
-  clock.observe_capture(1, wire::stamp(start + 33ms));
-  clock.observe_end({.capture = wire::stamp(start + 33ms)}, start + 45ms, 0us);
-  clock.observe_capture(2, wire::stamp(start - 30min));
+  FrameClock clock(0, wire::timestamp_of(start));
+  clock.observe_capture(1, wire::timestamp_of(start + 33ms));
+  clock.observe_end({.capture = wire::timestamp_of(start + 33ms)}, start + 45ms, 0us);
+  clock.observe_capture(2, wire::timestamp_of(start - 30min));
   int guesses = 0;
   while (clock.take_overdue(start + 80ms)) ++guesses;
   EXPECT_LT(guesses, 100);

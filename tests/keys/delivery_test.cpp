@@ -87,7 +87,7 @@ TEST_F(Delivery, ThatIsDamagedUnsignedOlderOrForeignChangesNothing) {
   list.add(wire::Credential{.id = 1});
   Edition damaged = signed_list(3, fleet), altered = damaged;
   damaged.chunks[0] = std::make_shared<const Bytes>(100);
-  ++altered.head.stamp.version;
+  ++altered.head.id.version;
   EXPECT_THAT(give(damaged).error().message, HasSubstr("not as it was signed"));
   EXPECT_THAT(give(altered).error().message, HasSubstr("not signed"));
   EXPECT_THAT(give(signed_list(3, old_key)).error().message, HasSubstr("newest key"));

@@ -17,7 +17,7 @@ struct Inquiries : testing::Test {
     const auto depot = std::make_shared<Depot>(Editions(), Depot::Calls{.trust = [trust] { return trust; },
                                                                         .city_in_use =
                                                                             [digest] {
-                                                                              return Stamp{1, digest};
+                                                                              return EditionId{1, digest};
                                                                             }});
     return [depot](const std::string& request) -> Result<std::string> {
       if (!asks_only_for_records(request)) return fail("refused");

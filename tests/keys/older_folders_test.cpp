@@ -42,7 +42,7 @@ TEST_F(Lists, SitesThatRelaysWouldRefuseAreNotSaved) {
 }
 
 TEST(Survey, AsksLapsedRelaysOnlyIfNoOtherAnswers) {
-  fleet::Depot depot({}, {.city_in_use = [] { return fleet::Stamp{1, 1}; }});
+  fleet::Depot depot({}, {.city_in_use = [] { return fleet::EditionId{1, 1}; }});
   const fleet::DepotCall live = [&](const std::string& request) { return depot.answer(1, request, {}); };
   const fleet::DepotCall refused = [](const std::string&) { return fail("it has expired"); };
   for (const bool other_answers : {false, true}) {
@@ -307,7 +307,7 @@ TEST_F(KeyCommands, AFileWithoutAHistoryMayBeEditedAndSignedBeforeItsVersionIsRa
 struct RelayState {
   City in_use;
   bool tells_layout = false;  // release 0.6.0 tells only a digest of its city
-  fleet::Stamp delivered{};
+  fleet::EditionId delivered{};
 };
 
 RelayState relay_with(const City& city, bool tells_layout, const City& delivered) {
@@ -321,12 +321,12 @@ RelayState relay_with_file(const City& city, bool tells_layout) { return {city, 
 Result<std::string> answer_of(const RelayState& relay, const std::string& request) {
   const City& city = relay.in_use;
   fleet::Edition edition;
-  edition.head.stamp = relay.delivered;
+  edition.head.id = relay.delivered;
   fleet::Editions held;
   held[raw(fleet::Part::kCity)] = std::make_shared<const fleet::Edition>(edition);
   fleet::Depot::Calls calls;
   calls.trust = [&] { return city.trust; };
-  calls.city_in_use = [&] { return fleet::Stamp{city.version, digest_of(city)}; };
+  calls.city_in_use = [&] { return fleet::EditionId{city.version, digest_of(city)}; };
   if (relay.tells_layout) calls.layout_in_use = [&] { return fleet::layout_of(city); };
   return fleet::Depot(held, calls).answer(1, request, {});
 }
@@ -555,7 +555,7 @@ TEST_F(KeyCommands, SettingsWithoutADateAreSignedAnewAndNeverFollowDatedOnes) {
   };
   ASSERT_TRUE(write_file_atomically(folder / "settings.toml", "budget_percent = 7\n"));
   const fleet::Edition dated = publish();
-  EXPECT_EQ(publish().head.stamp, dated.head.stamp);
+  EXPECT_EQ(publish().head.id, dated.head.id);
 
   // As 0.6.0 applies the next ones.
   ASSERT_TRUE(write_file_atomically(folder / "settings.toml", "budget_percent = 5\n"));
@@ -584,7 +584,7 @@ TEST_F(KeyCommands, SettingsWithoutADateAreSignedAnewAndNeverFollowDatedOnes) {
 }
 
 TEST(Survey, WaitsForAsManyRelaysAsAreWanted) {
-  fleet::Depot depot({}, {.city_in_use = [] { return fleet::Stamp{1, 1}; }});
+  fleet::Depot depot({}, {.city_in_use = [] { return fleet::EditionId{1, 1}; }});
   const fleet::DepotCall quick = [&](const std::string& request) { return depot.answer(1, request, {}); };
   const fleet::DepotCall slow = [&](const std::string& request) {
     std::this_thread::sleep_for(600ms);

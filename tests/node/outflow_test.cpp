@@ -16,7 +16,7 @@
 #include "node/car/links/modem.h"
 #include "node/io/socket_options.h"
 #include "node/io/tickets.h"
-#include "node/io/transmit_stamps.h"
+#include "node/io/transmit_timestamps.h"
 #include "support/known_bug.h"
 
 namespace sidelink::node {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "gstreamer/driver_chain.h"
-#include "gstreamer/driver_stamps.h"
+#include "gstreamer/driver_timestamps.h"
 #include "gstreamer/rtp_chain.h"
 #include "support/known_bug.h"
 
@@ -167,20 +167,20 @@ TEST_F(RtpAgesTest, AnEarlierRiseWearsNoLagAwayThatStandsOrWanders) {
 // Of a camera whose pictures are first so old, and then as old as they last.
 bool is_seen_to_give_up(int64_t age_ns) {
   constexpr int64_t kDurationNs = 33'333'333;
-  DriverStamps stamps;
+  DriverTimestamps stamps;
   bool seen = false;
   for (int n = 0; n < 30; ++n) EXPECT_FALSE(stamps.are_given_up(age_ns, kDurationNs));
   for (int n = 0; n < 5; ++n) seen = stamps.are_given_up(kDurationNs + 50'000, kDurationNs);
   return seen;
 }
 
-TEST(DriverStamps, ASourceThatBeginsToStampAtReadingIsSeen) {
+TEST(DriverTimestamps, ASourceThatBeginsToStampAtReadingIsSeen) {
   EXPECT_TRUE(is_seen_to_give_up(2'000'000));
   EXPECT_TRUE(is_seen_to_give_up(36'000'000));
 }
 
-TEST(DriverStamps, ItsPicturesAreInDoubtFromTheFirst) {
-  DriverStamps stamps;
+TEST(DriverTimestamps, ItsPicturesAreInDoubtFromTheFirst) {
+  DriverTimestamps stamps;
   const auto is_in_doubt = [&](int64_t age_ns) {
     EXPECT_FALSE(stamps.are_given_up(age_ns, 33'333'333));
     return stamps.are_in_doubt();
@@ -197,7 +197,7 @@ TEST(KnownBugOfDriverStamps, NotIfItsPicturesWereAlwaysOneFrameOld) {
 }
 
 TEST(KnownBugOfDriverStamps, ACameraWhoseDelayWandersUpToOneFrameIsNotRestarted) {
-  DriverStamps stamps;
+  DriverTimestamps stamps;
   bool seen = false;
   for (int64_t age_ns = 30'000'000; age_ns < 33'400'000; age_ns += 20'000)
     seen = stamps.are_given_up(age_ns, 33'333'333);

@@ -42,8 +42,9 @@ TEST(Traces, LeaveATenthOfASmallDiskAndSome200MBOfALargeOne) {
 TEST(DirectTrace, GoesOnAfterALongBlackoutButNotAfterOneStrayHeader) {
   DirectTrace trace(kPacketTime);
   for (uint32_t frame = 0; frame <= 5000; ++frame) {
-    if (frame < 100 || frame >= 3100) trace.on_packet({frame, 0, 1, wire::stamp(Instant{kInterval * frame})});
-    if (frame == 50) trace.on_packet({90'000, 0, 1, wire::stamp(Instant{10min})});
+    if (frame < 100 || frame >= 3100)
+      trace.on_packet({frame, 0, 1, wire::timestamp_of(Instant{kInterval * frame})});
+    if (frame == 50) trace.on_packet({90'000, 0, 1, wire::timestamp_of(Instant{10min})});
   }
   EXPECT_NEAR(lost_share(trace.take_rows(true), to_ms(kInterval * 5000)), 0.6, 0.01);
 }
@@ -58,7 +59,7 @@ TEST(DirectTrace, KeepsTheLossRateThroughFadesBlackoutsReorderingAndWraps) {
       for (uint16_t index = 0; index < 10; ++index) {
         const bool blackout = frame >= 100 && frame < 100 + 5 * seed;
         if (frame == kFrames || (!blackout && entropy.next() % 100 >= seed))
-          arrived.push_back({frame - 50, index, 10, wire::stamp(Instant{kInterval * frame - 1s})});
+          arrived.push_back({frame - 50, index, 10, wire::timestamp_of(Instant{kInterval * frame - 1s})});
       }
     const double truth = 1 - static_cast<double>(arrived.size() - 10) / (10 * kFrames);
     for (size_t i = 20; i + 3 < arrived.size(); i += 7) std::swap(arrived[i], arrived[i + 3]);

@@ -602,7 +602,7 @@ TEST_F(Seat, IsSentNothingBeforeItsGreeting) {
     Bytes datagram = wire::begin_cellular(
         {wire::Kind::kUpload, sender.stream, kNoSite, {}, sender.channel.counter(), day_of(kWall)});
     ByteWriter out(datagram);
-    wire::put_upload(out, {wire::stamp(now), wire::stamp(now + 20ms), {CarId{3}}}, packet);
+    wire::put_upload(out, {wire::timestamp_of(now), wire::timestamp_of(now + 20ms), {CarId{3}}}, packet);
     sender.channel.seal(datagram);
     feed(datagram);
   };

@@ -29,7 +29,7 @@ inline JoinAttempt prepare_join(Street& street, CarId car) {
                     wire::begin_direct(wire::Kind::kJoin, offer->stream, car)}};
   Bytes& bytes = join.datagram.bytes;
   join.initiator.write_first(bytes, wire::encode(wire::Join{.offer_number = offer->number}), bytes);
-  bytes = wire::stamp_join(bytes, join.initiator.first_key(), wire::stamp(street.now()));
+  bytes = wire::stamp_join(bytes, join.initiator.first_key(), wire::timestamp_of(street.now()));
   return join;
 }
 

@@ -203,7 +203,7 @@ TEST_F(Member, OnlyTheSenderCanGrantRepairs) {
   ByteWriter writer(packet);
   wire::put_packet_header(writer, {.count = 1});
   packet.resize(500);
-  const wire::Grant grant{wire::stamp(street.now()), wire::stamp(street.now() + 20ms), {kNear}};
+  const wire::Grant grant{wire::timestamp_of(street.now()), wire::timestamp_of(street.now() + 20ms), {kNear}};
   const relay::Relay& relay = street.core(SiteId{0}).relay();
   const uint64_t uploads = relay.counters()[relay::Counter::kUploads];
   EXPECT_TRUE(

@@ -22,7 +22,7 @@ TEST_F(RogueReceiver, CannotShowTheOthersAFrameOfItsOwn) {
   wire::Sealer stream_key(known.stream_key);
   wire::FrameTagger own_key(known.tag_key);
   const wire::PacketHeader header{
-      .frame = street.camera.next, .count = 1, .capture = wire::stamp(street.now()), .piece_start = 0};
+      .frame = street.camera.next, .count = 1, .capture = wire::timestamp_of(street.now()), .piece_start = 0};
   Bytes frame;
   ByteWriter piece(frame);
   wire::put_piece(piece, {.last = true, .video = Bytes(100, 0xee)}, 1);

@@ -7,20 +7,20 @@
 namespace sidelink::wire {
 namespace {
 
-TEST(Stamp, DifferencesAndUnwrappingCrossTheWrap) {
+TEST(Timestamp, DifferencesAndUnwrappingCrossTheWrap) {
   const Instant before{Duration{UINT32_MAX} - 5ms};
-  EXPECT_EQ(stamp(before + 9ms) - stamp(before), 9ms);
-  EXPECT_EQ(stamp(before) - stamp(before + 9ms), -9ms);
-  EXPECT_EQ(stamp(before) + 9ms, stamp(before + 9ms));
-  EXPECT_EQ(unwrap(stamp(before), before + 35min), before);
+  EXPECT_EQ(timestamp_of(before + 9ms) - timestamp_of(before), 9ms);
+  EXPECT_EQ(timestamp_of(before) - timestamp_of(before + 9ms), -9ms);
+  EXPECT_EQ(timestamp_of(before) + 9ms, timestamp_of(before + 9ms));
+  EXPECT_EQ(unwrap(timestamp_of(before), before + 35min), before);
   EXPECT_EQ(ahead(2, UINT32_MAX), 3);
 }
 
 TEST(ClockBound, ASlowMessageDoesNotLoosenIt) {
   ClockBound bound;
-  bound.observe({Stamp{1000}, Stamp{3000}});
-  bound.observe({Stamp{11'000}, Stamp{90'000}});
-  EXPECT_EQ(bound.best()->sent, Stamp{1000});
+  bound.observe({Timestamp{1000}, Timestamp{3000}});
+  bound.observe({Timestamp{11'000}, Timestamp{90'000}});
+  EXPECT_EQ(bound.best()->sent, Timestamp{1000});
 }
 
 // Three hours, so that both clocks wrap twice.
@@ -30,8 +30,8 @@ TEST(ClockBound, IsNeverLateAndSeldomMuchEarlyUnderAnyDriftOffsetAndDelays) {
     const double drift = (static_cast<double>(seed % 11) - 5) * 100e-6;
     const Instant peer_start{Duration{draw.next() >> 20}};
     const Instant our_start{Duration{draw.next() >> 20}};
-    const auto peer = [&](Duration at) { return stamp(peer_start + at + from_ms(to_ms(at) * drift)); };
-    const auto ours = [&](Duration at) { return stamp(our_start + at); };
+    const auto peer = [&](Duration at) { return timestamp_of(peer_start + at + from_ms(to_ms(at) * drift)); };
+    const auto ours = [&](Duration at) { return timestamp_of(our_start + at); };
     ClockBound bound;
     for (Duration at = 0s; at < 3h; at += Duration{draw.next() % 2'000'000}) {
       const Duration delay{draw.next() % 2 * (draw.next() % 200'000)};
@@ -45,10 +45,10 @@ TEST(ClockBound, IsNeverLateAndSeldomMuchEarlyUnderAnyDriftOffsetAndDelays) {
 
 TEST(ClockBound, KeepsItsSampleWhileAQueueDrains) {
   ClockBound bound;
-  bound.observe({Stamp{}, Stamp{} + 1ms});
+  bound.observe({Timestamp{}, Timestamp{} + 1ms});
   for (Duration at = 1s, delay = 90ms; delay > 10ms; at += 33ms, delay -= 2ms) {
-    bound.observe({Stamp{} + at, Stamp{} + (at + delay)});
-    ASSERT_EQ(bound.best()->sent, Stamp{}) << to_ms(delay);
+    bound.observe({Timestamp{} + at, Timestamp{} + (at + delay)});
+    ASSERT_EQ(bound.best()->sent, Timestamp{}) << to_ms(delay);
   }
 }
 

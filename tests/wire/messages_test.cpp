@@ -19,8 +19,8 @@ constexpr StreamId kStream{0x0102030405060708};
 constexpr CarId kCar{0x0a0b0c0d};
 constexpr SiteId kSite{0x0e0f};
 constexpr WriterId kWriter{0x1112131415161718};
-constexpr Stamp kSent{0x21222324};
-constexpr Stamp kLater{0x31323334};
+constexpr Timestamp kSent{0x21222324};
+constexpr Timestamp kLater{0x31323334};
 constexpr FrameNumber kFrame = 0x41424344;
 
 Bytes operator+(Bytes front, const Bytes& back) {
@@ -202,7 +202,7 @@ TEST(Layout, Notice) {
                     .large_refused = true,
                     .site = kSite,
                     .receivers = 3,
-                    .timing = Notice::Timing{{kSent, kLater}, kFrame, Stamp{5}}};
+                    .timing = Notice::Timing{{kSent, kLater}, kFrame, Timestamp{5}}};
   expect_layout(full, tagged(put_notice), parse_notice,
                 hex("00000007 6d ac02 0e0f 04 21222324 31323334 41424344 00000005") + tag());
   const auto stamped = hex("00000007 00 00 ffff 00 00 21222324") + tag();
@@ -222,7 +222,7 @@ TEST(Layout, HandshakePayloads) {
                         .codec = Codec::kH264,
                         .stream_key = {0x99},
                         .tag_key = {0x88},
-                        .timing = {{kSent, kLater}, kFrame, Stamp{5}},
+                        .timing = {{kSent, kLater}, kFrame, Timestamp{5}},
                         .credit = 300,
                         .wall = WallTime{7s},
                         .tags = {{0x77}}};

@@ -82,9 +82,9 @@ TEST_F(Veils, TwoOffersOfOneCarHaveNothingInCommon) {
 
 TEST_F(Veils, AMeterReadsRequestsButNotWhoseTheyAre) {
   const Feedback feedback{.counter = 7,
-                          .sent = Stamp{11},
+                          .sent = Timestamp{11},
                           .site = SiteId{12},
-                          .delivered = {{.arrived = Stamp{13}}},
+                          .delivered = {{.arrived = Timestamp{13}}},
                           .requests = {{.frame = 99, .packets = {3, 5}}},
                           .resends = {{.helper = CarId{14}}}};
   Bytes plain = begin_direct(Kind::kFeedback, kStream, CarId{15});
@@ -100,13 +100,13 @@ TEST_F(Veils, AMeterReadsRequestsButNotWhoseTheyAre) {
   EXPECT_EQ(read.requests.at(0).packets, feedback.requests[0].packets);
   EXPECT_NE(datagram.receiver, CarId{15});
   EXPECT_NE(read.resends.value().helper, CarId{14});
-  EXPECT_NE(read.delivered.value().arrived, Stamp{13});
+  EXPECT_NE(read.delivered.value().arrived, Timestamp{13});
   EXPECT_NE(read.site, SiteId{12});
-  EXPECT_NE(read.sent, Stamp{11});
+  EXPECT_NE(read.sent, Timestamp{11});
 }
 
 TEST_F(Veils, EachStreamHasAClockOfItsOwn) {
-  const auto read = [&](StreamId stream, Stamp capture) {
+  const auto read = [&](StreamId stream, Timestamp capture) {
     Bytes datagram = begin_direct(Kind::kVideo, stream);
     ByteWriter out(datagram);
     put_packet_header(out, {.frame = 5, .count = 1, .capture = capture});
@@ -116,8 +116,8 @@ TEST_F(Veils, EachStreamHasAClockOfItsOwn) {
     EXPECT_EQ(header.frame, 5);
     return header.capture;
   };
-  EXPECT_EQ(read(kStream, Stamp{40'000}) - read(kStream, Stamp{7'000}), 33ms);
-  EXPECT_GT(std::chrono::abs(read(kStream, Stamp{0}) - read(StreamId{1}, Stamp{0})), 1s);
+  EXPECT_EQ(read(kStream, Timestamp{40'000}) - read(kStream, Timestamp{7'000}), 33ms);
+  EXPECT_GT(std::chrono::abs(read(kStream, Timestamp{0}) - read(StreamId{1}, Timestamp{0})), 1s);
 }
 
 TEST_F(Veils, AWrongDateDoesNotShow) {

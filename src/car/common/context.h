@@ -68,10 +68,10 @@ struct Context {
   }
   std::optional<wire::SharedTime> shared_time_at(Instant now) const {
     if (!shared_time) return {};
-    const Duration since = wire::stamp(now) - shared_time->own;
+    const Duration since = wire::timestamp_of(now) - shared_time->own;
     const Duration error = shared_time->error + std::chrono::abs(since) / wire::ClockBound::kDriftDivisor;
     if (error > wire::kSharedErrorMax) return {};
-    return wire::SharedTime{wire::stamp(now), shared_time->wall + since, error};
+    return wire::SharedTime{wire::timestamp_of(now), shared_time->wall + since, error};
   }
   void send_in_gap(const Bytes& datagram, Duration wait_max, Instant now) {
     if (!channel.keep_for_gap(datagram, wait_max, now)) output.direct.push_back(datagram);

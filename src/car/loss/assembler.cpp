@@ -26,7 +26,7 @@ const OpenFrame* Assembler::find(FrameNumber number) const {
   return found == frames_.end() ? nullptr : &*found;
 }
 
-OpenFrame* Assembler::open(FrameNumber number, wire::Stamp capture) {
+OpenFrame* Assembler::open(FrameNumber number, wire::Timestamp capture) {
   if (frames_.size() == kOpenFramesMax) {
     give_up(frames_.front());
     frames_.erase(frames_.begin());
@@ -55,7 +55,7 @@ Assembler::Outcome Assembler::add(const wire::PacketHeader& header, ByteView pac
   return frame->whole() && !frame->genuine() ? Outcome::kForged : Outcome::kNew;
 }
 
-void Assembler::expect(FrameNumber number, wire::Stamp capture) {
+void Assembler::expect(FrameNumber number, wire::Timestamp capture) {
   if (wire::ahead(number, next_) >= 0 && find(number) == nullptr) open(number, capture);
 }
 

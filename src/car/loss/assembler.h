@@ -33,7 +33,7 @@ class Assembler {
   Outcome add(const wire::PacketHeader& header, ByteView packet, wire::Sealer& key, bool repair);
 
   // Holds a place for a frame that should have come by now.
-  void expect(FrameNumber number, wire::Stamp capture);
+  void expect(FrameNumber number, wire::Timestamp capture);
   void forget_guesses_after(FrameNumber number);
 
   // Hands over what is ready, gives up what is hopeless, and says when to look again. A frame waits for the
@@ -49,13 +49,13 @@ class Assembler {
   void ask_for_key_frame() { key_asked_for_ = true; }  // while others can still be decoded
   bool key_wanted() const { return key_wanted_ || key_asked_for_; }
   const std::optional<wire::Feedback::Decoded>& decoded() const { return recently_decoded_; }
-  std::optional<wire::Stamp> last_shown_capture() const { return last_shown_capture_; }
+  std::optional<wire::Timestamp> last_shown_capture() const { return last_shown_capture_; }
   const Context& context() const { return context_; }
   FrameNumber next() const { return next_; }
   uint64_t delivered_count() const { return delivered_count_; }
 
  private:
-  OpenFrame* open(FrameNumber number, wire::Stamp capture);
+  OpenFrame* open(FrameNumber number, wire::Timestamp capture);
   bool has_reference(const OpenFrame& frame) const;
   bool may_have_overtaken(const OpenFrame& frame) const;
   bool is_superseded(size_t position) const;
@@ -79,7 +79,7 @@ class Assembler {
   std::optional<wire::Feedback::Decoded> recently_decoded_;  // the newest of those, as feedback names them
   bool key_wanted_ = true;
   bool key_asked_for_ = false;
-  std::optional<wire::Stamp> last_shown_capture_;
+  std::optional<wire::Timestamp> last_shown_capture_;
   uint64_t delivered_count_ = 0;
   Instant decoder_free_at_ = kLongAgo;  // if each frame takes the usual time
 };

@@ -21,7 +21,7 @@ constexpr double kOvertakenUs = 1800;
 
 }  // namespace
 
-bool FrameClock::observe_capture(FrameNumber number, wire::Stamp capture) {
+bool FrameClock::observe_capture(FrameNumber number, wire::Timestamp capture) {
   const int32_t frames = wire::ahead(number, known_.number);
   if (frames <= 0) return false;
   const Duration interval = (capture - known_.capture) / frames;
@@ -54,10 +54,10 @@ void FrameClock::observe_interval(double interval) {
 
 void FrameClock::observe_end(const wire::PacketHeader& last, Instant end, Duration spacing) {
   spacing_ = spacing;
-  const Duration lag = wire::stamp(end - last.index * spacing) - last.capture;
+  const Duration lag = wire::timestamp_of(end - last.index * spacing) - last.capture;
   if (!lag_) lag_ = lag;
   // Through stamps, so that a lag near the ends of their range wraps as they do.
-  const Duration error = (wire::Stamp{} + lag) - (wire::Stamp{} + *lag_);
+  const Duration error = (wire::Timestamp{} + lag) - (wire::Timestamp{} + *lag_);
   lag_deviation_ +=
       (std::min(std::abs(static_cast<double>(error.count())), 4 * lag_deviation_ + 200) - lag_deviation_) /
       16;
@@ -83,7 +83,7 @@ Instant FrameClock::next_overdue(Instant now) const {
       wire::unwrap(guess(guessed_ + 1).capture + *lag_ + std::max(count_ - 1, 0) * spacing_ + doubt, now));
 }
 
-Instant FrameClock::usual_end(wire::Stamp capture, int count_least, Instant now) const {
+Instant FrameClock::usual_end(wire::Timestamp capture, int count_least, Instant now) const {
   if (!lag_) return kNever;
   const Duration doubt{std::lround(1.5 * lag_deviation_)};
   return wire::unwrap(capture + *lag_ + (std::max(count_, count_least) - 1) * spacing_ + doubt, now);
@@ -92,7 +92,8 @@ Instant FrameClock::usual_end(wire::Stamp capture, int count_least, Instant now)
 std::optional<FrameClock::Guess> FrameClock::take_overdue(Instant now) {
   if (now < next_overdue(now)) return {};
   // Frames that are long past are passed over in one step: a single odd capture time can imply a million.
-  const Duration behind = wire::stamp(now) - (guess(guessed_ + 1).capture + lag_.value()) - kCaptureGapMax;
+  const Duration behind =
+      wire::timestamp_of(now) - (guess(guessed_ + 1).capture + lag_.value()) - kCaptureGapMax;
   if (behind > 0us) guessed_ += static_cast<uint32_t>(static_cast<double>(behind.count()) / interval_);
   return guess(++guessed_);
 }

@@ -11,13 +11,13 @@ class FrameClock {
  public:
   struct Guess {
     FrameNumber number = 0;
-    wire::Stamp capture{};
+    wire::Timestamp capture{};
   };
 
-  FrameClock(FrameNumber newest, wire::Stamp capture) : known_{newest, capture} {}
+  FrameClock(FrameNumber newest, wire::Timestamp capture) : known_{newest, capture} {}
 
   // That frame exists. True if it is the newest so far.
-  bool observe_capture(FrameNumber number, wire::Stamp capture);
+  bool observe_capture(FrameNumber number, wire::Timestamp capture);
 
   // Its last packet came at `end` on our clock, and the others took `spacing` each before it.
   void observe_end(const wire::PacketHeader& last, Instant end, Duration spacing);
@@ -38,10 +38,10 @@ class FrameClock {
   Instant next_overdue(Instant now) const;
 
   // When a frame of at least so many packets that was captured then would usually be over.
-  Instant usual_end(wire::Stamp capture, int count_least, Instant now) const;
+  Instant usual_end(wire::Timestamp capture, int count_least, Instant now) const;
 
   FrameNumber newest_known() const { return known_.number; }
-  wire::Stamp newest_capture() const { return known_.capture; }
+  wire::Timestamp newest_capture() const { return known_.capture; }
   Duration interval() const { return Duration{std::lround(interval_)}; }
 
  private:

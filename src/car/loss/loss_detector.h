@@ -74,7 +74,7 @@ class LossDetector {
     bool told = false;
     bool counted = false;  // by the model
     bool open = false;     // its last place stands for the rest
-    wire::Stamp capture{};
+    wire::Timestamp capture{};
     int first_missing = 0;
     int highest = -1;
     Instant highest_at;

@@ -12,13 +12,13 @@ namespace sidelink::car {
 class OpenFrame {
  public:
   FrameNumber number = 0;
-  wire::Stamp capture{};
+  wire::Timestamp capture{};
   uint16_t count = 0;
   bool more = false;  // packets follow those counted, and nothing of them has come
   uint16_t reference_distance = 0;
   bool repaired = false;
 
-  OpenFrame(FrameNumber frame, wire::Stamp captured) : number(frame), capture(captured) {}
+  OpenFrame(FrameNumber frame, wire::Timestamp captured) : number(frame), capture(captured) {}
 
   // Whether that header can belong to the same frame as those before it.
   bool agrees_with(const wire::PacketHeader& header) const;

@@ -14,9 +14,9 @@ void SenderClock::on_rejoin(wire::ClockSample welcomed) {
   bound_.observe(welcomed);
 }
 
-void SenderClock::on_stamp(wire::Stamp theirs, Instant arrived) {
-  refuted_ = refuted_ || bound_.is_refuted_by(theirs, wire::stamp(arrived));
-  if (refuted_) bound_.reset({wire::stamp(arrived - kFrameDeadline - 1ms), theirs});
+void SenderClock::on_stamp(wire::Timestamp theirs, Instant arrived) {
+  refuted_ = refuted_ || bound_.is_refuted_by(theirs, wire::timestamp_of(arrived));
+  if (refuted_) bound_.reset({wire::timestamp_of(arrived - kFrameDeadline - 1ms), theirs});
 }
 
 }  // namespace sidelink::car

@@ -19,7 +19,7 @@ class SenderClock {
 
   void on_rejoin(wire::ClockSample welcomed);
   void on_notice(wire::ClockSample sample, Instant arrived);
-  void on_stamp(wire::Stamp theirs, Instant arrived);  // the sender's clock had read that by then
+  void on_stamp(wire::Timestamp theirs, Instant arrived);  // the sender's clock had read that by then
 
   void on_shared_time(const std::optional<wire::SharedTime>& theirs,
                       const std::optional<wire::SharedTime>& ours, Instant arrived) {
@@ -28,8 +28,8 @@ class SenderClock {
   void on_unsynchronised() { shared_.on_unsynchronised(); }
 
   // Our clock reads at least this when the sender's reads `theirs`.
-  wire::Stamp to_ours(wire::Stamp theirs) const { return bound_.to_peer(theirs) + gain(theirs); }
-  Duration gain(wire::Stamp theirs) const { return refuted_ ? 0us : shared_.gain(theirs, bound_); }
+  wire::Timestamp to_ours(wire::Timestamp theirs) const { return bound_.to_peer(theirs) + gain(theirs); }
+  Duration gain(wire::Timestamp theirs) const { return refuted_ ? 0us : shared_.gain(theirs, bound_); }
   SharedClockState shared_state() const { return shared_.state(); }
 
   bool wants_join() const { return refuted_; }  // only that makes the sender start its bound again

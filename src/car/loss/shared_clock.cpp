@@ -31,8 +31,8 @@ void SharedClock::on_notice(const std::optional<wire::SharedTime>& theirs,
   using enum SharedClockState;
   if (!ours || !theirs) return fall_back(ours ? kSenderUnsynchronised : kUnsynchronised);
   // On our clock, the notice left no sooner than `earliest`, and no later than it arrived.
-  const wire::Stamp earliest = bound.to_peer(theirs->own);
-  const Duration round_trip = wire::stamp(arrived) - earliest;
+  const wire::Timestamp earliest = bound.to_peer(theirs->own);
+  const Duration round_trip = wire::timestamp_of(arrived) - earliest;
   note_round_trip(round_trip);
 
   const Duration since = theirs->wall - ours->wall;
@@ -46,7 +46,7 @@ void SharedClock::on_notice(const std::optional<wire::SharedTime>& theirs,
   state_ = ++agreed_ >= kAgreementsLeast ? kUsed : state_ == kDisagrees ? kDisagrees : kProving;
 }
 
-Duration SharedClock::gain(wire::Stamp theirs, const wire::ClockBound& bound) const {
+Duration SharedClock::gain(wire::Timestamp theirs, const wire::ClockBound& bound) const {
   if (state_ != SharedClockState::kUsed) return 0us;
   return std::clamp(wire::ClockBound::translate(sample_, theirs) - bound.to_peer(theirs), 0us, gain_max_);
 }

@@ -1,10 +1,10 @@
 // The time that a receiver wins back if both cars have a synchronised wall clock.
 //
 // The bound that messages give is early by a message's journey to the sender. The two wall clocks give
-// another, which is early only by their errors. Either may lie, so it is believed only while the stamps agree
-// with it, and never for more than twice the radio's least delay. The first bound is early by that delay or
-// more, so a lie makes a frame late by no more than that delay. Nor is it believed for over half the quickest
-// round trip, which is where the truth would be if both ways took as long.
+// another, which is early only by their errors. Either may lie, so it is believed only while the timestamps
+// agree with it, and never for more than twice the radio's least delay. The first bound is early by that
+// delay or more, so a lie makes a frame late by no more than that delay. Nor is it believed for over half the
+// quickest round trip, which is where the truth would be if both ways took as long.
 #pragma once
 
 #include <vector>
@@ -25,7 +25,7 @@ class SharedClock {
   void on_unsynchronised() { fall_back(SharedClockState::kUnsynchronised); }
 
   // How much later than `bound` says our clock is known to be, when the sender's reads `theirs`.
-  Duration gain(wire::Stamp theirs, const wire::ClockBound& bound) const;
+  Duration gain(wire::Timestamp theirs, const wire::ClockBound& bound) const;
   SharedClockState state() const { return state_; }
 
  private:

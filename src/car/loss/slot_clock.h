@@ -12,17 +12,18 @@ namespace sidelink::car {
 
 class SlotClock {
  public:
-  void observe_end(wire::Stamp capture, Instant end) {
+  void observe_end(wire::Timestamp capture, Instant end) {
     if (lags_.size() == kFramesKept) lags_.erase(lags_.begin());
-    const wire::Stamp newest = lags_.emplace_back(wire::Stamp{} + (wire::stamp(end) - capture));
-    std::vector<wire::Stamp> ranked = lags_;
+    const wire::Timestamp newest =
+        lags_.emplace_back(wire::Timestamp{} + (wire::timestamp_of(end) - capture));
+    std::vector<wire::Timestamp> ranked = lags_;
     const auto late = ranked.begin() + std::ssize(ranked) / kLaterOneIn;
-    std::ranges::nth_element(ranked, late, {}, [&](wire::Stamp lag) { return newest - lag; });
-    lag_ = *late - wire::Stamp{};
+    std::ranges::nth_element(ranked, late, {}, [&](wire::Timestamp lag) { return newest - lag; });
+    lag_ = *late - wire::Timestamp{};
   }
 
   // By when nearly every frame has ended. None before any has.
-  std::optional<Instant> end_of(wire::Stamp capture, Instant now) const {
+  std::optional<Instant> end_of(wire::Timestamp capture, Instant now) const {
     return lags_.empty() ? std::nullopt : std::optional(wire::unwrap(capture + lag_, now));
   }
 
@@ -30,7 +31,7 @@ class SlotClock {
   static constexpr size_t kFramesKept = 100;
   static constexpr int kLaterOneIn = 50;
 
-  std::vector<wire::Stamp> lags_;  // as stamps, because they span two cars' clocks and may wrap
+  std::vector<wire::Timestamp> lags_;  // as stamps, because they span two cars' clocks and may wrap
   Duration lag_{};
 };
 

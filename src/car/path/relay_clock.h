@@ -19,14 +19,14 @@ inline constexpr Duration kJourneyError = 2ms;
 
 class RelayClock {
  public:
-  wire::Stamp to_relay(Instant ours) const { return bound_.to_peer(wire::stamp(ours)); }
+  wire::Timestamp to_relay(Instant ours) const { return bound_.to_peer(wire::timestamp_of(ours)); }
 
   void observe(wire::ClockSample reply) { bound_.observe(reply); }
 
   // The reply was to a message that we sent at `asked`, and that the relay held for so long. An attach
   // has no `counter`.
   void observe_trip(Instant asked, std::optional<uint32_t> counter, wire::ClockSample reply, Duration held) {
-    if (bound_.is_refuted_by(wire::stamp(asked), reply.sent)) {
+    if (bound_.is_refuted_by(wire::timestamp_of(asked), reply.sent)) {
       bound_.reset(reply);
       uplinks_.clear();
     }
@@ -60,19 +60,19 @@ class RelayClock {
 
   struct Uplink {
     Instant sent;
-    wire::Stamp arrived{};
+    wire::Timestamp arrived{};
   };
   struct Timed {
     CarId car{};
     std::optional<uint16_t> number;
     std::optional<uint32_t> counter;
-    std::optional<wire::Stamp> at_relay;
+    std::optional<wire::Timestamp> at_relay;
     Instant at_receiver = kNever;
   };
 
   void conclude() {
     if (!timed_.at_relay || timed_.at_receiver == kNever) return;
-    bound_.observe({*timed_.at_relay, wire::stamp(timed_.at_receiver + kJourneyError)});
+    bound_.observe({*timed_.at_relay, wire::timestamp_of(timed_.at_receiver + kJourneyError)});
     timed_ = {};
   }
 

@@ -228,7 +228,7 @@ void RelaySessions::take_in(RelaySession& session, Delivery& delivery) {
   session.has_earlier = reply.has_earlier;
   if (reply.status) {
     session.room = reply.status->room;
-    session.clock.observe({reply.status->sent, wire::stamp(delivery.arrived)});
+    session.clock.observe({reply.status->sent, wire::timestamp_of(delivery.arrived)});
   }
   const auto echoed = std::ranges::find_if(sent_, [&](const Sent& each) {
     return each.place == session.place && static_cast<uint16_t>(each.number) == reply.echo &&
@@ -247,7 +247,7 @@ void RelaySessions::take_in(RelaySession& session, Delivery& delivery) {
   if (reply.status) {
     session.clock.observe_trip(delivery.asked,
                                echoed->kind == Kind::kAttach ? std::nullopt : std::optional(echoed->number),
-                               {reply.status->sent, wire::stamp(delivery.arrived)}, reply.held);
+                               {reply.status->sent, wire::timestamp_of(delivery.arrived)}, reply.held);
   }
   sent_.erase(echoed);
   // The relay's clock may run fast, and a round trip must never seem shorter than it was.

@@ -82,7 +82,9 @@ class SenderPath {
   std::optional<SiteId> route(CarId car) const;
   bool may_risk(CarId car, SiteId site, Instant now) const;  // a datagram of a packet's size that way
   void send(SiteId site, wire::Kind kind, ByteView body, Instant now, Instant send_by);
-  wire::Stamp to_relay_clock(SiteId site, Instant ours) const { return session(site)->clock.to_relay(ours); }
+  wire::Timestamp to_relay_clock(SiteId site, Instant ours) const {
+    return session(site)->clock.to_relay(ours);
+  }
   void note_granted(CarId car, SiteId site, FrameNumber frame, Instant now);
   void note_repaired(CarId car, uint16_t newest_frame, Instant as_of, Instant now);  // as its feedback says
   wire::CellRoom room() const;

@@ -40,7 +40,7 @@ class CellularArrivals {
     // The median, because packets that were granted apart also arrive apart.
     auto gaps = gaps_;
     std::ranges::sort(gaps);
-    newest_ = {repair, static_cast<uint16_t>(number), wire::stamp(arrived), gaps[gaps.size() / 2]};
+    newest_ = {repair, static_cast<uint16_t>(number), wire::timestamp_of(arrived), gaps[gaps.size() / 2]};
   }
 
   std::optional<wire::Feedback::Delivered> newest_;

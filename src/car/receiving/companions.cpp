@@ -87,9 +87,10 @@ void Companions::on_feedback(CarId car, ByteView sealed, Instant arrived, Instan
   companion.counter = feedback->counter;
   companion.heard_at = arrived;
   companion.helps = feedback->resends->helps;
-  companion.clock.observe({feedback->sent, wire::stamp(arrived)});
+  companion.clock.observe({feedback->sent, wire::timestamp_of(arrived)});
   if (feedback->resends->helper == context_.id())
-    pass_on(*feedback, arrived - (companion.clock.to_peer(wire::stamp(arrived)) - feedback->sent), now);
+    pass_on(*feedback, arrived - (companion.clock.to_peer(wire::timestamp_of(arrived)) - feedback->sent),
+            now);
 }
 
 void Companions::pass_on(const wire::Feedback& feedback, Instant made, Instant now) {

@@ -92,7 +92,8 @@ void Receiver::on_packet(wire::Kind kind, ByteView packet, Instant arrived) {
   if (Troubles::Watched* watched = context_.troubles.find(sender_);
       watched && outcome != Assembler::Outcome::kForged) {
     watched->video_at = arrived;
-    if (kind == wire::Kind::kVideo) watched->note_offset(wire::stamp(arrived) - header->capture, arrived);
+    if (kind == wire::Kind::kVideo)
+      watched->note_offset(wire::timestamp_of(arrived) - header->capture, arrived);
     watched->key_wanted = assembler_.key_wanted();
   }
   if (kind == wire::Kind::kResend && (outcome == Assembler::Outcome::kNew ||
@@ -108,14 +109,14 @@ void Receiver::on_packet(wire::Kind kind, ByteView packet, Instant arrived) {
     cellular_arrivals_.note_repair(*header, arrived);
     detector_.on_repair(*header);
     late_repair_untold_ =
-        clock_.to_ours(header->capture + kFrameDeadline) - wire::stamp(arrived) < decode_time_;
+        clock_.to_ours(header->capture + kFrameDeadline) - wire::timestamp_of(arrived) < decode_time_;
     path_.note_repair(header->frame, late_repair_untold_, arrived);
     if (wire::ahead(header->frame, newest_repaired_) > 0) newest_repaired_ = header->frame;
   }
   if (kind == wire::Kind::kRepair && outcome == Assembler::Outcome::kNew)
     needed_repairs_.note_repair(*header);
   if (kind != wire::Kind::kRepair && outcome == Assembler::Outcome::kUnwanted && needed_a_repair() &&
-      clock_.to_ours(header->capture + kFrameDeadline) - wire::stamp(arrived) >= decode_time_ &&
+      clock_.to_ours(header->capture + kFrameDeadline) - wire::timestamp_of(arrived) >= decode_time_ &&
       is_genuine(*header, packet, key_))
     needed_repairs_.note_direct_copy(*header);
   const bool late_original = outcome == Assembler::Outcome::kUnwanted && kind == wire::Kind::kVideo &&
@@ -221,7 +222,7 @@ void Receiver::on_notice(ByteView sealed, std::optional<SiteId> via, Instant arr
   const Instant had_by = std::max(arrived, now);
   if (direct && notice->sent) {
     clock_.on_stamp(*notice->sent, had_by);
-    router_.note_round_trip(wire::stamp(arrived) - clock_.to_ours(*notice->sent) +
+    router_.note_round_trip(wire::timestamp_of(arrived) - clock_.to_ours(*notice->sent) +
                             clock_.gain(*notice->sent));
   }
   if (notice->timing) {
@@ -371,7 +372,7 @@ wire::Feedback Receiver::compose_request(Instant now) {
   Duration journey_min = trip.known() ? std::min<Duration>(trip.mean() / 2, 10ms) : 4ms;
   if (router_.expects_resend()) journey_min = std::min(journey_min, router_.round_trip() * 3 / 4);
   feedback.requests = detector_.requests(journey_min + decode_time_, now);
-  const std::optional<wire::Stamp> shown = assembler_.last_shown_capture();
+  const std::optional<wire::Timestamp> shown = assembler_.last_shown_capture();
   const bool seated = now - last_notice_ <= kSeatDoubtedAfter ||
                       (shown && frame_clock_.newest_capture() - *shown <= kSeatDoubtedAfter);
   const bool may_be_helped = seated && router_.expects_resend();
@@ -429,7 +430,7 @@ void Receiver::ask(bool fresh, Instant now) {
 }
 
 wire::Feedback Receiver::compose(Instant now) const {
-  return {.sent = wire::stamp(now),
+  return {.sent = wire::timestamp_of(now),
           .key_wanted = assembler_.key_wanted(),
           .unreachable = !path_.usable(now),
           .searching = path_.searching(now),

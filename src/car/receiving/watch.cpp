@@ -209,7 +209,7 @@ void Watch::withdraw(Instant now) {
   const Join join = *std::exchange(join_, std::nullopt);
   context_.output.direct.insert(
       context_.output.direct.end(), kWithdrawalCopies,
-      wire::stamp_join(join.datagram, join.initiator.first_key(), wire::stamp(now)));
+      wire::stamp_join(join.datagram, join.initiator.first_key(), wire::timestamp_of(now)));
 }
 
 void Watch::start_over(Instant now) {
@@ -276,7 +276,7 @@ Instant Watch::keep_joining(Instant now) {
     }
     const Duration waited = now - (join_->placed_at == kNever ? join_->began : join_->placed_at);
     context_.output.direct.push_back(
-        wire::stamp_join(join_->datagram, join_->initiator.first_key(), wire::stamp(now)));
+        wire::stamp_join(join_->datagram, join_->initiator.first_key(), wire::timestamp_of(now)));
     join_->sent = true;
     join_->due = context_.channel.next_gap(now + retry_gap(waited, entry->offer.trouble, now));
   }

@@ -37,7 +37,7 @@ class Watch {
     StreamId stream{};
     wire::Credential credential;
     wire::Initiator initiator;
-    Bytes datagram;  // without the stamp that each copy gets
+    Bytes datagram;  // without the timestamp that each copy gets
     Instant offer_heard;
     Instant began;
     Instant due;

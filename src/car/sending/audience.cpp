@@ -99,7 +99,7 @@ std::vector<CarId> Audience::recipients(Instant now) {
 
 bool Audience::Copies::take(ByteView body) {
   if (!std::ranges::equal(wire::handshake_in_join(body), message)) return false;
-  const std::optional<wire::Stamp> sent = wire::open_join_stamp(body, key);
+  const std::optional<wire::Timestamp> sent = wire::open_join_stamp(body, key);
   if (!sent || *sent - newest <= 0us) return false;
   newest = *sent;
   return true;
@@ -127,7 +127,7 @@ bool Audience::on_join(const wire::DirectDatagram& join, const Advertiser& adver
   std::optional<wire::Responder> handshake = wire::Responder::read_first(
       context_.config.identity, context_.trust, context_.wall, join.header, message);
   const std::optional<wire::Join> said = handshake ? wire::parse_join(handshake->payload()) : std::nullopt;
-  std::optional<wire::Stamp> sent{};
+  std::optional<wire::Timestamp> sent{};
   if (said) sent = wire::open_join_stamp(join.body, handshake->first_key());
   const bool recent = said && advertiser.is_recent(said->offer_number, arrived);
   const bool back = said && !said->withdrawn && was_out_of_range(join.receiver, said->writer, now);
@@ -149,8 +149,13 @@ bool Audience::on_join(const wire::DirectDatagram& join, const Advertiser& adver
   asked_[join.receiver] = {arrived, said->wish};
   if (recent) context_.calendar.note_witness(said->wall, arrived, wire::kJoinLife);
   Copies copies{Bytes(message.begin(), message.end()), handshake->first_key(), *sent};
-  applicants_.push_back(
-      {std::move(*handshake), name, {*sent, wire::stamp(arrived)}, arrived, seen, *said, std::move(copies)});
+  applicants_.push_back({std::move(*handshake),
+                         name,
+                         {*sent, wire::timestamp_of(arrived)},
+                         arrived,
+                         seen,
+                         *said,
+                         std::move(copies)});
   review_headers();
   return true;
 }

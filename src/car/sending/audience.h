@@ -53,7 +53,9 @@ struct Watcher {
   Duration clock_gain{};  // from a shared clock
 
   // As its deadlines have it.
-  wire::Stamp its_time(Instant ours) const { return clock.to_peer(wire::stamp(ours)) + clock_gain; }
+  wire::Timestamp its_time(Instant ours) const {
+    return clock.to_peer(wire::timestamp_of(ours)) + clock_gain;
+  }
   bool blind(Instant now) const { return now - last_direct > kBlindAfter; }
   bool deaf() const { return state.burst_loss > kOutageLoss; }  // though we may hear it
   int64_t held() const { return credit - spent - returned; }
@@ -109,7 +111,7 @@ class Audience {
   struct Copies {
     Bytes message;
     wire::Key key{};
-    wire::Stamp newest{};
+    wire::Timestamp newest{};
 
     bool take(ByteView body);
   };

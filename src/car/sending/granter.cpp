@@ -176,7 +176,8 @@ void Granter::on_feedback(const Watcher& watcher, const wire::Feedback& feedback
     // A receiver cannot tell a slow camera or encoder from a lost frame, but we can.
     const bool premature =
         (request.whole || request.rest) &&
-        (!frame->finished || feedback.sent - watcher.clock.to_peer(wire::stamp(frame->unseen_until)) < 0us);
+        (!frame->finished ||
+         feedback.sent - watcher.clock.to_peer(wire::timestamp_of(frame->unseen_until)) < 0us);
     if (premature) context_.counters.add(Counter::kRefusedPremature);
     if (!premature || request.rest)
       frame->take(watcher.car, feedback, request, direct, premature, made, context_.policy().channel);

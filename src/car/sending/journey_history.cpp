@@ -84,7 +84,7 @@ void JourneyHistory::note_relay(SiteId site, Instant now) {
   unproved_.odd = unproved_.soundings_late = 0;
 }
 
-void JourneyHistory::note_sent(Cargo cargo, uint32_t number, wire::Stamp sent, Instant now) {
+void JourneyHistory::note_sent(Cargo cargo, uint32_t number, wire::Timestamp sent, Instant now) {
   const Sent added{cargo, static_cast<uint16_t>(number), sent, now};
   // The receiver tells only of a frame's first repair.
   if (!under_way_.empty() && under_way_.back().cargo == cargo && under_way_.back().number == added.number)
@@ -106,7 +106,7 @@ void JourneyHistory::note_sent(Cargo cargo, uint32_t number, wire::Stamp sent, I
   under_way_.push_back(added);
 }
 
-void JourneyHistory::observe(const wire::Feedback::Delivered& newest, wire::Stamp told) {
+void JourneyHistory::observe(const wire::Feedback::Delivered& newest, wire::Timestamp told) {
   spacing_ = newest.spacing;
   const auto found = std::ranges::find_if(under_way_, [&](const Sent& each) {
     return (each.cargo == Cargo::kRepair) == newest.repair && each.number == newest.number &&

@@ -45,11 +45,11 @@ class JourneyHistory {
   // The answer or sounding with that number, or a repair of that frame, has left. `sent` is on the
   // receiver's clock, by the bound that its deadlines follow, so a journey includes the time that the bound
   // gives away.
-  void note_sent(Cargo cargo, uint32_t number, wire::Stamp sent, Instant now);
+  void note_sent(Cargo cargo, uint32_t number, wire::Timestamp sent, Instant now);
   void note_packets(size_t count) { gaps_unsure_ += count > 1 ? count - 1 : 0; }  // of a repair
 
   // The newest that the receiver had when its clock read `told`.
-  void observe(const wire::Feedback::Delivered& newest, wire::Stamp told);
+  void observe(const wire::Feedback::Delivered& newest, wire::Timestamp told);
 
   // Whether the receiver's newest repaired frame has changed.
   bool is_new_repair(uint16_t newest) { return std::exchange(repaired_, newest) != newest; }
@@ -70,7 +70,7 @@ class JourneyHistory {
   struct Sent {
     Cargo cargo{};
     uint16_t number = 0;
-    wire::Stamp sent{};
+    wire::Timestamp sent{};
     Instant at;
   };
   struct Sample {

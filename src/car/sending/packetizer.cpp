@@ -35,7 +35,7 @@ wire::FrameTagger& Packetizer::tagger(CarId receiver) {
 
 void Packetizer::begin(const SourceFrame& frame, std::span<const CarId> receivers) {
   SIDELINK_ASSERT(receivers.size() <= kReceiversMax);
-  frame_.label = {frame.number, wire::stamp(frame.capture),
+  frame_.label = {frame.number, wire::timestamp_of(frame.capture),
                   static_cast<uint16_t>(frame.number - frame.reference.value_or(frame.number))};
   frame_.pieces.clear();
   receivers_.assign(receivers.begin(), receivers.end());

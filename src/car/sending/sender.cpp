@@ -250,7 +250,7 @@ void Sender::on_join(const wire::DirectDatagram& join, Instant arrived, Instant 
 }
 
 void Sender::answer_joins(Instant now) {
-  const wire::Notice::Timing timing{.newest = newest_, .capture = wire::stamp(newest_capture_)};
+  const wire::Notice::Timing timing{.newest = newest_, .capture = wire::timestamp_of(newest_capture_)};
   if (watched() && path_.thin() && path_.affordable()) {
     budget_.spend(static_cast<int64_t>(kReceiversMax + 1) * inquiry_.spent_lately_max(now));
     inquiry_.end();
@@ -303,8 +303,8 @@ void Sender::on_feedback(CarId car, ByteView sealed, bool direct, Instant arrive
   if (Watcher* loser = audience_.take_loser()) send_notice(*loser, {.rejoin = true}, now);
   if (watcher == nullptr) return;
   if (feedback->leaving) return audience_.leave(car, now);
-  watcher->clock.observe({feedback->sent, wire::stamp(arrived)});
-  const Instant sent = arrived - (watcher->clock.to_peer(wire::stamp(arrived)) - feedback->sent);
+  watcher->clock.observe({feedback->sent, wire::timestamp_of(arrived)});
+  const Instant sent = arrived - (watcher->clock.to_peer(wire::timestamp_of(arrived)) - feedback->sent);
   if (watcher->welcomed < resumed_at_ && arrived > resumed_at_) budget_.release_savings();
   if (direct || shows_that_we_are_heard(*feedback))
     watcher->last_in_range = std::max(watcher->last_in_range, arrived);
@@ -368,7 +368,7 @@ Bytes Sender::seal(Watcher& watcher, wire::Notice notice, bool direct, Instant n
   if (!notice.ended) audience_.renew_credit(watcher, now);
   notice.counter = watcher.channel.counter();
   if (direct) notice.trouble = context_.own_trouble();
-  if (direct) notice.sent = wire::stamp(now);
+  if (direct) notice.sent = wire::timestamp_of(now);
   if (direct) notice.shared_time = context_.shared_time_at(now);
   // A notice that already tells a car to join again is for one that has no place.
   // The key must come last, so a padded one has none.
@@ -386,7 +386,7 @@ Bytes Sender::seal(Watcher& watcher, wire::Notice notice, bool direct, Instant n
   }
   notice.large_refused = large_refused_;
   if (direct || watcher.blind(now))
-    notice.timing = {*watcher.clock.best(), newest_, wire::stamp(newest_capture_)};
+    notice.timing = {*watcher.clock.best(), newest_, wire::timestamp_of(newest_capture_)};
 
   Bytes datagram = direct ? wire::begin_direct(wire::Kind::kNotice, stream_, watcher.car) : Bytes{};
   const size_t start = datagram.size();

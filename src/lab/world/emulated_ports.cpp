@@ -26,8 +26,8 @@ std::optional<wire::SharedTime> PlannedClock::shared_time() const {
   const RunTime now = context_.host.now();
   const double shared_clock_ms =
       context_.scenario.groups[place_of(context_.scenario, context_.plan.id).group].shared_clock_ms;
-  return wire::SharedTime{wire::stamp(context_.plan.clock.read(now)), wire::Stamp{} + wall_elapsed(now),
-                          from_ms(shared_clock_ms)};
+  return wire::SharedTime{wire::timestamp_of(context_.plan.clock.read(now)),
+                          wire::Timestamp{} + wall_elapsed(now), from_ms(shared_clock_ms)};
 }
 
 void EmulatedPort::deliver(RunTime arrival, ByteView datagram) {

@@ -14,24 +14,25 @@
 namespace sidelink::ledger {
 
 // How far a disk has come. It falls only if the disk is put back, or another takes its place.
-struct Stamp {
+struct DiskPosition {
   Incarnation life{};  // the last in which it caught up
   uint64_t commits = 0;
 
-  friend auto operator<=>(const Stamp&, const Stamp&) = default;  // NOLINT(modernize-use-nullptr)
+  friend auto operator<=>(const DiskPosition&,
+                          const DiskPosition&) = default;  // NOLINT(modernize-use-nullptr)
 };
 
 // What one life of a site says of its disk.
 struct Claim {
   ShardSet held;
-  Stamp at_start;
+  DiskPosition at_start;
   ShardSet regained{};  // it has caught up on these in this life, whatever it began with
   bool copied = false;  // its folder is a copy, of any age
   ShardSet outdated{};  // it holds these only as of an earlier epoch
 };
 
 struct Sighting {
-  Stamp stamp;
+  DiskPosition position;
   ShardSet shards;  // that had caught up
 
   friend bool operator==(const Sighting&, const Sighting&) = default;
@@ -41,9 +42,9 @@ struct Sighting {
 // with.
 struct Sightings {
   Sighting newest;
-  Sighting earlier;     // all others together
-  Stamp heard{};        // from that site itself, and not through others
-  bool missed = false;  // this relay was doing without it when it last served
+  Sighting earlier;      // all others together
+  DiskPosition heard{};  // from that site itself, and not through others
+  bool missed = false;   // this relay was doing without it when it last served
 
   bool add(const Sighting& sighting);  // says whether it is more news than a higher count of commits
   ShardSet shards() const { return newest.shards | earlier.shards; }
@@ -55,10 +56,10 @@ struct Sightings {
   friend bool operator==(const Sightings&, const Sightings&) = default;
 };
 
-// How one life found the disk, kept until every witness has had its say. A witness that saw a stamp between
-// the two shows that the disk had been put back, however often it has restarted since.
+// How one life found the disk, kept until every witness has had its say. A witness that saw a position
+// between the two shows that the disk had been put back, however often it has restarted since.
 struct Start {
-  Stamp found_at;
+  DiskPosition found_at;
   Incarnation life{};
   ShardSet as_found;   // no catch-up has regained these since
   ShardSet counted{};  // these may have been counted as sound before they were regained
@@ -71,8 +72,8 @@ struct DiskRecord {
   ShardSet held;               // it has caught up on these, and is not known to have lost anything since
   Incarnation caught_up_in{};
   std::map<SiteId, Sightings> seen;  // its own site's too
-  Stamp found_at{};  // as a later life first found the disk. What it writes until it has caught up must not
-                     // count
+  DiskPosition found_at{};  // as a later life first found the disk. What it writes until it has caught up
+                            // must not count
   std::vector<Start> unwitnessed{};
   std::vector<Incarnation> lives{};  // the latest that ran on this file, since it last lost anything
   // It has served these after a start for which no majority vouched, when their epochs may have ended.
@@ -87,8 +88,8 @@ struct DiskRecord {
   friend bool operator==(const DiskRecord&, const DiskRecord&) = default;
 };
 
-void put_stamp(ByteWriter& out, const Stamp& stamp);
-Stamp get_stamp(ByteReader& in);
+void put_position(ByteWriter& out, const DiskPosition& position);
+DiskPosition get_position(ByteReader& in);
 Bytes encode(const DiskRecord& record);
 DiskRecord decode_disk_record(ByteReader in);
 

@@ -51,7 +51,7 @@ void convert_old_record(Membership& membership, SiteId self) {
   if (record.held.none() || record.caught_up_in != Incarnation{} || membership.sites.empty()) return;
   const Layout layout(membership.sites, membership.homes);
   // Nothing says how far the others had come, so only one that is emptied shows.
-  constexpr Stamp kLowest{Incarnation{1}};
+  constexpr DiskPosition kLowest{Incarnation{1}};
   for (const auto& [site, life] : membership.incarnations) {
     if (site == self) {
       record.caught_up_in = life;

@@ -96,7 +96,7 @@ std::vector<SiteIncarnation> Context::lives_seen_with(Shard shard) const {
   std::vector<SiteIncarnation> lives;
   for (const SiteId home : layout.homes(shard)) {
     const Sighting& newest = sightings_of(home).newest;
-    const Incarnation seen = newest.shards[shard] ? newest.stamp.life : Incarnation{};
+    const Incarnation seen = newest.shards[shard] ? newest.position.life : Incarnation{};
     lives.push_back({home, home == self ? record.caught_up_in : seen});
   }
   return lives;
@@ -218,9 +218,9 @@ void Context::note_counted(Shard shard) {
   }
 }
 
-// A disk that was put back counts its lives again, so the stamp may lie between two later ones than the
+// A disk that was put back counts its lives again, so the position may lie between two later ones than the
 // first.
-void Context::check_starts(const Stamp& seen) {
+void Context::check_starts(const DiskPosition& seen) {
   if (seen.life < incarnation) witnessed_ = std::max(witnessed_, seen.life);
   std::vector<Start>& starts = record.unwitnessed;
   const auto gap = std::ranges::find_if(
@@ -252,7 +252,7 @@ void Context::note_put_back(const ShardSet& counted) {
 }
 
 bool Context::put_back() const {
-  return at_start_.life != Incarnation{} && at_start_ < sightings_of(self).before(incarnation).stamp;
+  return at_start_.life != Incarnation{} && at_start_ < sightings_of(self).before(incarnation).position;
 }
 
 void Context::sight(SiteId site, const Sighting& sighting) {
@@ -260,7 +260,7 @@ void Context::sight(SiteId site, const Sighting& sighting) {
   if (sighting.shards.any()) record_news |= record.seen[site].add(sighting);
   if (site != self) return;
   if (!known && put_back()) note_put_back(counted_);
-  check_starts(sighting.stamp);
+  check_starts(sighting.position);
   give_up(sightings_of(self).lost_by(incarnation, {record.held, at_start_, regained_}));
 }
 

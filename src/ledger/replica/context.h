@@ -88,8 +88,8 @@ class Context {
   uint64_t commits() const { return record_on_disk.caught_up_in == incarnation ? store_.commits() : 0; }
   // Adds to the record. One of this site shows whether its own disk was put back.
   void sight(SiteId site, const Sighting& sighting);
-  // The same for the last stamp that a witness had from an earlier life of this site.
-  void check_starts(const Stamp& seen);
+  // The same for the last position that a witness had from an earlier life of this site.
+  void check_starts(const DiskPosition& seen);
   bool verdicts_on_disk() const;  // a restart would not undo what that has shown
   // Drops the starts that no witness can say anything more about.
   void settle_starts(bool all_witnesses_heard);
@@ -169,8 +169,8 @@ class Context {
   bool has_written_ = false;
   bool has_moved_ = false;  // the layout is no longer the one that its sites give
   Incarnation witnessed_{};
-  Stamp at_start_;
-  Stamp refuted_;  // of the last start that a witness has shown to have been put back
+  DiskPosition at_start_;
+  DiskPosition refuted_;  // of the last start that a witness has shown to have been put back
   ShardSet regained_;
   // The shards on which this disk, as this life found it, may have been counted as sound.
   ShardSet counted_;

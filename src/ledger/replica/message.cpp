@@ -72,16 +72,16 @@ void put(ByteWriter& out, const Hello& hello) {
   }
   if (!hello.ledger || !hello.more) return;
   put_shards(out, hello.more->claim.held);
-  put_stamp(out, hello.more->claim.at_start);
+  put_position(out, hello.more->claim.at_start);
   put_shards(out, hello.more->claim.regained);
   put_shards(out, hello.more->claim.outdated);
   out.put(hello.more->commits);
   out.put_varint(std::clamp<int64_t>(hello.more->time.time_since_epoch().count(), 0, UINT32_MAX));
-  put_stamp(out, hello.more->last_heard);
+  put_position(out, hello.more->last_heard);
   const std::optional<Sighting>& earlier = hello.more->put_back_from;
   if (hello.more->begun.any() || earlier) put_shards(out, hello.more->begun);
   if (!earlier) return;
-  put_stamp(out, earlier->stamp);
+  put_position(out, earlier->position);
   put_shards(out, earlier->shards);
 }
 
@@ -101,27 +101,27 @@ void get(ByteReader& in, Hello& hello) {
   hello.deaf = (flags & kDeaf) != 0;
   hello.told = (flags & kTold) != 0;
   if (!hello.ledger || in.remaining() == 0) return;
-  hello.more = Hello::More{{get_shards(in), get_stamp(in), get_shards(in), (state & kCopied) != 0}};
+  hello.more = Hello::More{{get_shards(in), get_position(in), get_shards(in), (state & kCopied) != 0}};
   hello.more->claim.outdated = get_shards(in);
   hello.more->commits = in.get<uint64_t>();
   hello.more->time = WallTime{std::chrono::seconds(static_cast<uint32_t>(in.get_varint()))};
-  hello.more->last_heard = get_stamp(in);
+  hello.more->last_heard = get_position(in);
   if (in.remaining() > 0) hello.more->begun = get_shards(in);
-  if (in.remaining() > 0) hello.more->put_back_from = {get_stamp(in), get_shards(in)};
+  if (in.remaining() > 0) hello.more->put_back_from = {get_position(in), get_shards(in)};
 }
 
 void put(ByteWriter& out, const Testimony& testimony) {
   out.put(static_cast<uint8_t>(testimony.size()));
-  for (const auto& [site, stamp] : testimony) {
+  for (const auto& [site, position] : testimony) {
     out.put(site);
-    put_stamp(out, stamp);
+    put_position(out, position);
   }
 }
 
 void get(ByteReader& in, Testimony& testimony) {
   for (auto count = in.get<uint8_t>(); count > 0; --count) {
     const auto site = in.get<SiteId>();
-    testimony.emplace_back(site, get_stamp(in));
+    testimony.emplace_back(site, get_position(in));
   }
 }
 

@@ -26,7 +26,7 @@ struct Hello {
     ShardSet begun;   // of the shards that the receiver has lost, those seen with a majority of their homes
     WallTime time{};  // for the relay, which compares clocks. The ledger makes nothing of it
     std::optional<Sighting> put_back_from{};  // of the receiver's earlier lives, if this one began with less
-    Stamp last_heard{};                       // from an earlier life of the receiver itself
+    DiskPosition last_heard{};                // from an earlier life of the receiver itself
   };
   std::optional<More> more{};  // only with `ledger`, and if Context::may_agree()
   // Once the sender has heard the receiver, and with the numbers of all the sender's epochs.
@@ -81,7 +81,7 @@ struct ListRequest {
 };
 
 // What the sender has seen of one shard.
-using Testimony = std::vector<std::pair<SiteId, Stamp>>;
+using Testimony = std::vector<std::pair<SiteId, DiskPosition>>;
 
 // One piece of a reply. See pieces.h.
 struct ListReply {

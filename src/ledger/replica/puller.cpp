@@ -193,8 +193,8 @@ bool Puller::on_reply(SiteId from, Incarnation incarnation, ListReply& reply) {
   pull.result.sealed &= reply.level != Level::kDay || reply.promise.has_value();
   if (reply.promise && context_.at_home[pull.result.shard])
     context_.promise(pull.result.shard, *reply.promise);
-  for (const auto& [site, stamp] : std::exchange(reply.testimony, {}).value_or(Testimony{}))
-    context_.sight(site, {stamp, ShardSet().set(pull.result.shard)});
+  for (const auto& [site, position] : std::exchange(reply.testimony, {}).value_or(Testimony{}))
+    context_.sight(site, {position, ShardSet().set(pull.result.shard)});
 
   Window& window = windows_[from];
   if (reply.id == found->first && !std::exchange(request.answered, true))

@@ -162,7 +162,7 @@ Testimony Recovery::testimony(Shard shard) const {
   for (const SiteId site : context_.layout.homes(shard)) {
     const Sightings& seen = context_.sightings_of(site);
     for (const Sighting* sighting : {&seen.earlier, &seen.newest}) {
-      if (sighting->shards[shard]) testimony.emplace_back(site, sighting->stamp);
+      if (sighting->shards[shard]) testimony.emplace_back(site, sighting->position);
     }
   }
   return testimony;
@@ -281,7 +281,8 @@ Incarnation Recovery::life_of(SiteId site) const {
 // an older copy.
 Incarnation Recovery::last_life_with(SiteId site, Shard shard) const {
   const Sightings& seen = context_.sightings_of(site);
-  return seen.shards().test(shard) ? std::max(seen.newest.stamp, seen.earlier.stamp).life : Incarnation{};
+  return seen.shards().test(shard) ? std::max(seen.newest.position, seen.earlier.position).life
+                                   : Incarnation{};
 }
 
 // A source is taken as it was when its pull began.
@@ -301,7 +302,7 @@ Disk Recovery::disk_of(SiteId site, Shard shard) const {
   const Epoch& epoch = context_.layout.epoch(shard);
   const bool missed_the_move =
       claim.outdated[shard] && !epoch.founders.empty() && epoch.founder(site) == Incarnation{};
-  const bool unbroken = !claim.copied && claim.at_start >= seen.before(life_of(site)).stamp;
+  const bool unbroken = !claim.copied && claim.at_start >= seen.before(life_of(site)).position;
   return missed_the_move && unbroken ? Disk::kOutdated : Disk::kEmpty;
 }
 

@@ -173,7 +173,7 @@ void Replica::on_hello(SiteId from, const Message& message, const Hello& hello) 
     context_.join(message.layout);
     if (guessed_right) return;
     acceptor_.abandon_rounds();
-    roster_.forget_stamps();
+    roster_.forget_positions();
     roster_.greet_afresh();
     roster_.watch(from);
     restart_recovery();

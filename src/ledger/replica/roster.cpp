@@ -34,7 +34,7 @@ void Roster::greet_afresh(Instant from) {
   follow_layout();
 }
 
-void Roster::forget_stamps() {
+void Roster::forget_positions() {
   for (auto& [site, peer] : peers_) peer.last_heard = {};
 }
 
@@ -162,7 +162,7 @@ bool Roster::on_hello(SiteId from, const Message& message, const Hello& hello) {
     peer.layout = message.layout;
     peer.caught_up = hello.caught_up;
     peer.heard = context_.now;
-    if (const Stamp& heard = context_.sightings_of(from).heard; heard.life < peer.incarnation)
+    if (const DiskPosition& heard = context_.sightings_of(from).heard; heard.life < peer.incarnation)
       peer.last_heard = heard;
     if (hello.more) {
       note_ledger(from, peer, message, hello);
@@ -213,10 +213,11 @@ void Roster::note_disk(SiteId site, Peer& peer, const Hello::More& more, bool to
   if (more.put_back_from) context_.sight(context_.self, *more.put_back_from);
   context_.check_starts(more.last_heard);
   if (more.commits == 0 || peer.caught_up.none()) return;
-  const Stamp stamp{peer.incarnation, more.commits};
-  context_.sight(site, {stamp, peer.caught_up & agreed(peer)});
+  const DiskPosition position{peer.incarnation, more.commits};
+  context_.sight(site, {position, peer.caught_up & agreed(peer)});
   // Until this life has been told what came before it, the next one may have to be.
-  if (Stamp& heard = context_.record.seen[site].heard; peer.knows_us && told) heard = std::max(heard, stamp);
+  if (DiskPosition& heard = context_.record.seen[site].heard; peer.knows_us && told)
+    heard = std::max(heard, position);
 }
 
 // Only of shards that the site has lost: a new city's homes are seen with theirs while the last is still
@@ -234,11 +235,11 @@ ShardSet Roster::seen_begun(SiteId site, Incarnation life) const {
   return begun;
 }
 
-// The stamp is the whole disk's, so this tells of shards that have no home here too.
+// The position is the whole disk's, so this tells of shards that have no home here too.
 std::optional<Sighting> Roster::put_back_from(SiteId site, const Peer& peer) const {
   const Sighting earlier = context_.sightings_of(site).before(peer.incarnation);
-  const Stamp& began = peer.claim.at_start;
-  return began.life != Incarnation{} && began < earlier.stamp ? std::optional(earlier) : std::nullopt;
+  const DiskPosition& began = peer.claim.at_start;
+  return began.life != Incarnation{} && began < earlier.position ? std::optional(earlier) : std::nullopt;
 }
 
 void Roster::greet(SiteId site) {

@@ -28,7 +28,7 @@ class Roster {
 
   // After the ledger or this replica's own incarnation has changed. It is silent until `from`.
   void greet_afresh(Instant from = kLongAgo);
-  void forget_stamps();     // which were of another ledger
+  void forget_positions();  // which were of another ledger
   void follow_layout();     // after some epochs or the plan have changed
   void watch(SiteId site);  // for a few seconds
   void watch_all();
@@ -106,8 +106,8 @@ class Roster {
     Claim claim;
     bool has_spoken = false;  // in this life or an earlier one
     Instant heard = kLongAgo;
-    Instant ended = kLongAgo;  // when the last earlier life that had caught up was last heard
-    Stamp last_heard{};        // before this life
+    Instant ended = kLongAgo;   // when the last earlier life that had caught up was last heard
+    DiskPosition last_heard{};  // before this life
   };
   struct Watch {
     Instant hello_due = kLongAgo;

@@ -80,7 +80,7 @@ void RtpDecoder::on_packet(const RtpPacket& packet, Instant arrived) {
 // Takes the step in the timestamps from the last packet to this one.
 Result<> RtpDecoder::check_step(Duration step) {
   if (depacketiser_.inside_unit() && step != 0us) return fail("a NAL unit's last fragment is missing");
-  return nal_decoder_.inside_picture() && !depacketiser_.inside_unit() ? slice_stamps_.check(step)
+  return nal_decoder_.inside_picture() && !depacketiser_.inside_unit() ? slice_timestamps_.check(step)
                                                                        : Result<>();
 }
 

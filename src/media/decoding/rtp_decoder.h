@@ -9,7 +9,7 @@
 #include "media/rtp/depacketiser.h"
 #include "media/rtp/rtp_sequence.h"
 #include "media/rtp/sdp.h"
-#include "media/rtp/slice_stamps.h"
+#include "media/rtp/slice_timestamps.h"
 
 namespace sidelink::media {
 
@@ -52,7 +52,7 @@ class RtpDecoder : RtpSequence::Reader {
   CaptureClock clock_;
   bool resumed_ = false;
   Depacketiser depacketiser_{codec_};
-  SliceStamps slice_stamps_;
+  SliceTimestamps slice_timestamps_;
   NalDecoder nal_decoder_;
   Mpeg4Decoder mpeg4_decoder_;
   JpegDepacketiser jpeg_depacketiser_;

@@ -203,7 +203,7 @@ Result<> RtpInput::continue_frame(ByteView start, const h264::SliceStart& slice)
   const Duration step = clock_.rtp().between(std::exchange(frame_.timestamp, timestamp_), timestamp_);
   return count_of(start, slice)
       .and_then([this](auto count) { return chain_.continue_frame(count); })
-      .and_then([&] { return slice_stamps_.check(step); });
+      .and_then([&] { return slice_timestamps_.check(step); });
 }
 
 // Refuses a slice of any kind that cannot be passed through.

@@ -19,7 +19,7 @@
 #include "media/rtp/depacketiser.h"
 #include "media/rtp/rtp_sequence.h"
 #include "media/rtp/sdp.h"
-#include "media/rtp/slice_stamps.h"
+#include "media/rtp/slice_timestamps.h"
 #include "media/syntax/frame_chain.h"
 #include "media/syntax/h264.h"
 #include "media/syntax/parameter_sets.h"
@@ -108,7 +108,7 @@ class RtpInput : RtpSequence::Reader {
   Depacketiser depacketiser_;
   ParameterSets sets_;
   h264::FrameChain chain_;
-  SliceStamps slice_stamps_;
+  SliceTimestamps slice_timestamps_;
   std::unique_ptr<SliceDecoder> decoder_;  // none until a key frame
   Bytes sps_;                              // that it was started with
   std::set<uint32_t> sets_told_;           // to it, by the id of the PPS

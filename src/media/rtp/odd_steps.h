@@ -27,9 +27,9 @@ class SetBack {
   Instant reported_at_ = kLongAgo;
 };
 
-// An encoder that stamps pictures as it reads them hides its stalls: after a long step come the pictures that
-// had queued, in short ones. The first looks just like one that follows a skip, so it is in doubt only once
-// the camera has given itself away, or is known to be a program that may do so.
+// An encoder that timestamps pictures as it reads them hides its stalls: after a long step come the pictures
+// that had queued, in short ones. The first looks just like one that follows a skip, so it is in doubt only
+// once the camera has given itself away, or is known to be a program that may do so.
 class HiddenQueue {
  public:
   // `whole` says that no frame was lost on the way.

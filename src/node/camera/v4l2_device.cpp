@@ -36,9 +36,9 @@ struct BufferQuery {
   std::array<v4l2_plane, VIDEO_MAX_PLANES> planes{};
 };
 
-// A driver that flags its stamps as monotonic is believed, however old they are. For one that does not, or
-// whose stamp is in that clock's future, the clock is the one that reads nearest to it. A stamp in the future
-// of that clock is of no use.
+// A driver that flags its timestamps as monotonic is believed, however old they are. For one that does not,
+// or whose stamp is in that clock's future, the clock is the one that reads nearest to it. A timestamp in the
+// future of that clock is of no use.
 std::optional<Instant> to_system(const v4l2_buffer& buffer) {
   const timeval& stamp = buffer.timestamp;
   const bool flagged = (buffer.flags & V4L2_BUF_FLAG_TIMESTAMP_MASK) == V4L2_BUF_FLAG_TIMESTAMP_MONOTONIC;

@@ -89,7 +89,8 @@ std::chrono::steady_clock::time_point to_steady(Instant system) {
   return std::max(steady + to_slewed(ahead), {});
 }
 
-// The stamp lies between two readings. Whatever the steady clock lost between them, it may have lost since.
+// The timestamp lies between two readings. Whatever the steady clock lost between them, it may have lost
+// since.
 Instant from_steady(std::chrono::steady_clock::time_point steady) {
   static std::mutex mutex;
   static auto& readings = *new std::deque<Reading>;  // a library's threads may outlive static objects
@@ -110,7 +111,7 @@ std::optional<wire::SharedTime> Clock::shared_time() const {
   if (adjtimex(&kernel) != TIME_OK) return std::nullopt;
   const Instant before = now();
   const Instant wall{std::chrono::floor<Duration>(read(CLOCK_REALTIME))};
-  return wire::SharedTime{wire::stamp(before), wire::stamp(wall),
+  return wire::SharedTime{wire::timestamp_of(before), wire::timestamp_of(wall),
                           Duration{kernel.maxerror} + (now() - before) + 1us};
 }
 

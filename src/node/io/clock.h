@@ -27,7 +27,7 @@ constexpr Duration slew_max(Duration span) { return span / 9; }
 Duration to_slewed(Duration span);
 std::chrono::steady_clock::time_point to_steady(Instant system);
 
-// For a stamp of the past. A slew can only make it seem older, and the same stamp gives the same instant.
+// For a timestamp of the past. A slew can only make it seem older, and the same stamp gives the same instant.
 Instant from_steady(std::chrono::steady_clock::time_point steady);
 
 // The machine's clocks as they are. Derive from it to give a process clocks that are wrong.

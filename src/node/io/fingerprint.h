@@ -1,5 +1,5 @@
-// By which a datagram is known in its transmit stamp. From Linux 6.13 that can be a number of our choice.
-// Otherwise the stamp is a copy of the packet as the driver had it, with headers of any length, and with
+// By which a datagram is known in its transmit timestamp. From Linux 6.13 that can be a number of our choice.
+// Otherwise the timestamp is a copy of the packet as the driver had it, with headers of any length, and with
 // addresses that a NAT may have changed. The kernel's own numbers are no use, since they slip when a send
 // fails.
 #pragma once

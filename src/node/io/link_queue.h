@@ -38,8 +38,8 @@ class LinkQueue {
   bool has_stamped() const { return stamped_at_.load() != kLongAgo; }
   bool stamps_all(Instant now) const;        // as far as is known
   bool weighs_omissions(Instant now) const;  // if so, read() must come before explains_missing_stamp()
-  // For a datagram that the kernel let go of with no transmit stamp. It was dropped if the kernel has since
-  // counted a drop that no other datagram accounts for. If it has counted none at all, the driver omits
+  // For a datagram that the kernel let go of with no transmit timestamp. It was dropped if the kernel has
+  // since counted a drop that no other datagram accounts for. If it has counted none at all, the driver omits
   // stamps.
   bool explains_missing_stamp(Instant sent, Instant now);
 

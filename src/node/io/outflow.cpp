@@ -9,7 +9,7 @@
 #include "node/io/netlink.h"
 #include "node/io/socket_address.h"
 #include "node/io/socket_options.h"
-#include "node/io/transmit_stamps.h"
+#include "node/io/transmit_timestamps.h"
 
 namespace sidelink::node {
 namespace {
@@ -315,8 +315,8 @@ bool Outflow::lacks_stamp(const Datagram& datagram) {
          (datagram.queued || (datagram.waited && link(datagram.hop).queue().has_stamped()));
 }
 
-// The bytes say only that some datagram has gone. A queue may reorder, so where a stamp is due, the oldest is
-// given time to get one. What waits for a neighbour is among those bytes, which then say nothing.
+// The bytes say only that some datagram has gone. A queue may reorder, so where a timestamp is due, the
+// oldest is given time to get one. What waits for a neighbour is among those bytes, which then say nothing.
 bool Outflow::is_gone(const Datagram& oldest, size_t held_bytes, Instant now) {
   const bool some_gone = queue_bytes_ + queue_.size() * kOverheadBytesMin > held_bytes || !waiting_.empty();
   const bool stamp_due = lacks_stamp(oldest) && link(oldest.hop).queue().stamps_all(now);

@@ -3,7 +3,8 @@
 //
 // - Its link has no carrier when the kernel lets go of it, or is a bridge that has lost its next hop's port.
 // - It waited for its next hop's hardware address, and the kernel gave that neighbour up.
-// - A driver that stamps all that it is given did not stamp it, and the kernel counted a drop on its link or
+// - A driver that timestamps all that it is given did not stamp it, and the kernel counted a drop on its link
+// or
 //   one below, or it waited for its next hop, where drops are not counted.
 #pragma once
 
@@ -31,12 +32,12 @@ class Outflow {
     Instant sent;
     Hop hop;
     std::optional<Fate::Part> part;
-    Fingerprint print;    // empty unless a stamp was asked for
+    Fingerprint print;    // empty unless a timestamp was asked for
     size_t count = 1;     // of a run that was sent as one, whose tickets follow each other
     Instant entered;      // its link
     bool queued = false;  // which then had a queue
     bool stamped = false;
-    bool overtaken = false;  // a later one has its stamp
+    bool overtaken = false;  // a later one has its timestamp
     bool discarded = false;  // with its queue
     bool waited = false;     // for its next hop, or may have
     Egress::Place place;     // while it does
@@ -49,7 +50,7 @@ class Outflow {
   const Descriptor& outlet(bool ipv4) const { return outlets_[ipv4 ? 0 : 1]; }
   Fingerprint print_of(ByteView datagram, const Descriptor& sent_by);
   void read_news();  // before each send, so that nothing older is laid to its datagrams
-  void read_errors(const Descriptor& socket);  // which are ICMP errors and transmit stamps
+  void read_errors(const Descriptor& socket);  // which are ICMP errors and transmit timestamps
   void expect(const Address& to) const { exits_.prefetch_entry(words_of(to.ip)); }
   Exit exit_to(const Address& to, const Address& from, unsigned interface, Instant now);
   bool wants_stamp(const Hop& hop);
@@ -107,7 +108,7 @@ class Outflow {
   Descriptor news_;  // of neighbours, links, routes and rules
   Bridges bridges_;
   std::array<Descriptor, 2> outlets_;
-  std::array<bool, 2> stamped_{};   // whether a stamp was ever asked for in that outlet's family
+  std::array<bool, 2> stamped_{};   // whether a timestamp was ever asked for in that outlet's family
   std::array<bool, 2> numbered_{};  // whether that outlet's stamps are
   uint32_t number_last_ = 0;
   size_t stamps_unread_ = 0;

@@ -1,7 +1,7 @@
 // How much one socket may give a link's queue. Some queues drop what they have taken: CoDel once a flow's
 // datagrams stand for 5 ms, and others when they are full. The whole process leaves such a queue only what it
-// sends in 2 ms, or else one datagram. While no stamp could show a drop it is left just one, which none of
-// them drops unless another program's are there too.
+// sends in 2 ms, or else one datagram. While no timestamp could show a drop it is left just one, which none
+// of them drops unless another program's are there too.
 #pragma once
 
 #include <memory>

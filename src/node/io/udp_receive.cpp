@@ -4,7 +4,7 @@
 
 #include "base/system_call.h"
 #include "node/io/socket_address.h"
-#include "node/io/stamp_reader.h"
+#include "node/io/timestamp_reader.h"
 #include "node/io/udp_calls.h"
 #include "node/io/udp_socket.h"
 
@@ -88,7 +88,7 @@ Batch UdpSocket::receive() {
   }
   if (count <= 0) return {};
 
-  const StampReader stamps(wall_offset_, slewed_);
+  const TimestampReader stamps(wall_offset_, slewed_);
   stamps_suspect_ = stamps_suspect_ || !stamps.steady();
   for (int i = 0; i < count; ++i) {
     const Ancillary extra = read_ancillary(space.messages[i].msg_hdr);

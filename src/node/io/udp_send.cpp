@@ -10,7 +10,7 @@
 #include "node/io/routes.h"
 #include "node/io/socket_address.h"
 #include "node/io/socket_options.h"
-#include "node/io/transmit_stamps.h"
+#include "node/io/transmit_timestamps.h"
 #include "node/io/udp_calls.h"
 #include "node/io/udp_socket.h"
 

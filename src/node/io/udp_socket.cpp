@@ -10,7 +10,7 @@
 #include "node/io/routes.h"
 #include "node/io/socket_address.h"
 #include "node/io/socket_options.h"
-#include "node/io/stamp_reader.h"
+#include "node/io/timestamp_reader.h"
 
 namespace sidelink::node {
 namespace {
@@ -51,7 +51,7 @@ Result<std::unique_ptr<UdpSocket>> UdpSocket::open_beside(int buffer_bytes, bool
 }
 
 UdpSocket::UdpSocket(UdpOptions options) : options_(std::move(options)) {
-  slewed_ = StampReader(wall_offset_, {}).slewed();
+  slewed_ = TimestampReader(wall_offset_, {}).slewed();
 }
 
 Result<> UdpSocket::bind() {

@@ -94,7 +94,7 @@ Deliveries::Deliveries(std::filesystem::path data, const fleet::Editions& stored
 fleet::Depot::Calls Deliveries::depot_calls() {
   const auto city_in_use = [this] {
     const Own self = own();
-    return fleet::Stamp{self.city->version, wire::digest_of(*self.city)};
+    return fleet::EditionId{self.city->version, wire::digest_of(*self.city)};
   };
   const auto take_records = [this](const wire::Trust& trust) { return calls_.use_records({.trust = trust}); };
   return {.trust = [this] { return own().city->trust; },
@@ -154,7 +154,7 @@ Result<std::string> Deliveries::answer(const wire::Credential& giver, std::strin
 
 Result<> Deliveries::take(const std::shared_ptr<const fleet::Edition>& edition) {
   const Part part = edition->head.part;
-  const std::string name = fmt::format("version {} of the {}", edition->head.stamp.version, name_of(part));
+  const std::string name = fmt::format("version {} of the {}", edition->head.id.version, name_of(part));
   Delivered news;
   Result<> used = add_edition(news, *edition);
   if (used && (news.city || news.credentials)) used = calls_.use(news);
@@ -268,13 +268,13 @@ Deliveries::Visit Deliveries::visit(int64_t distance, const std::stop_token& sto
 
   const ledger::QueryClient client({.sites = {*peer}, .trust = self.city->trust}, self.identity, kAnswerWait);
   const fleet::DepotCall call = client.depot(peer->id, ledger::QueryClient::Lapsed::kServed);
-  const Result<fleet::Stamps> theirs = fleet::stamps_at(call);
+  const Result<fleet::EditionIds> theirs = fleet::edition_ids_at(call);
   if (!theirs) return Visit::kUnanswered;
   const auto wanted = [&] { return changes_ == changes && !stop.stop_requested(); };
   bool has_all = true;
   for (const Part part : fleet::kParts) {
     const auto& edition = held[raw(part)];
-    const bool is_new = edition && edition->head.stamp.version > (*theirs)[raw(part)].version;
+    const bool is_new = edition && edition->head.id.version > (*theirs)[raw(part)].version;
     if (is_new && part != Part::kCity && !has_same_sites(*self.city, call)) return Visit::kUnfinished;
     const Result<bool> has = is_new ? fleet::hand_over(*edition, call, wanted) : Result<bool>(true);
     has_all &= has.value_or(false);
@@ -285,9 +285,9 @@ Deliveries::Visit Deliveries::visit(int64_t distance, const std::stop_token& sto
   return has_all ? Visit::kDone : Visit::kUnfinished;
 }
 
-std::map<std::string, std::pair<uint32_t, uint64_t>> Deliveries::stamps() const {
+std::map<std::string, std::pair<uint32_t, uint64_t>> Deliveries::edition_ids() const {
   std::map<std::string, std::pair<uint32_t, uint64_t>> named;
-  const fleet::Stamps held = fleet::stamps_of(depot_.held());
+  const fleet::EditionIds held = fleet::edition_ids_of(depot_.held());
   for (const Part part : fleet::kParts)
     named[std::string(name_of(part))] = {held[raw(part)].version, held[raw(part)].digest};
   return named;
@@ -296,14 +296,14 @@ std::map<std::string, std::pair<uint32_t, uint64_t>> Deliveries::stamps() const 
 uint32_t Deliveries::settings_rank() const {
   const auto settings = depot_.held()[raw(Part::kSettings)];
   if (!settings) return 0;
-  return std::max(settings->head.stamp.version,
+  return std::max(settings->head.id.version,
                   static_cast<uint32_t>(settings->head.expiry_max.time_since_epoch() / 1s));
 }
 
 void Deliveries::add_metrics(Metrics& out) const {
   out.counter("delivery_bytes", "Bytes of deliveries to this relay and of its answers, without headers",
               bytes_.load());
-  const fleet::Stamps held = fleet::stamps_of(depot_.held());
+  const fleet::EditionIds held = fleet::edition_ids_of(depot_.held());
   for (const Part part : fleet::kParts)
     out.gauge("delivered_version", "The newest version that `sidelink apply` has brought",
               held[raw(part)].version, {{"part", std::string(name_of(part))}});

@@ -42,7 +42,7 @@ class Deliveries {
   // missing.
   Result<> catch_up(bool for_write_off);
   Result<std::string> answer(const wire::Credential& giver, std::string_view request);
-  std::map<std::string, std::pair<uint32_t, uint64_t>> stamps() const;
+  std::map<std::string, std::pair<uint32_t, uint64_t>> edition_ids() const;
   uint32_t settings_rank() const;
   void add_metrics(Metrics& out) const;
 

@@ -114,7 +114,7 @@ RelayStatus RelayService::status() const {
           .cars_expiring = census_.expiring,
           .cars_by_settings = census_.by_settings,
           .settings_rank = deliveries_->settings_rank(),
-          .editions = deliveries_->stamps(),
+          .editions = deliveries_->edition_ids(),
           .cars_counted = counted_cars_,
           .city_version = member_files_.city->version,
           .city_digest = fmt::format("{:016x}", wire::digest_of(*member_files_.city)),

@@ -23,7 +23,7 @@ class DirectTrace {
 
  private:
   struct Frame {
-    wire::Stamp capture{};
+    wire::Timestamp capture{};
     std::vector<bool> arrived;
   };
 

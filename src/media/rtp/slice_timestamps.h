@@ -11,7 +11,7 @@
 
 namespace sidelink::media {
 
-class SliceStamps {
+class SliceTimestamps {
  public:
   // Takes the step in the timestamps from each slice to the next of its frame.
   Result<> check(Duration step) {

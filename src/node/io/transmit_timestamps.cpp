@@ -1,4 +1,4 @@
-#include "node/io/transmit_stamps.h"
+#include "node/io/transmit_timestamps.h"
 
 #include <linux/errqueue.h>
 #include <linux/net_tstamp.h>

@@ -8,7 +8,7 @@
 
 namespace sidelink::gstreamer {
 
-class DriverStamps {
+class DriverTimestamps {
  public:
   // Takes each picture as it leaves the source. A camera whose pictures always have that age is believed.
   bool are_given_up(int64_t age_ns, int64_t duration_ns) {

@@ -9,11 +9,12 @@
 namespace sidelink::node {
 
 // The kernel stamps arrivals with the wall clock, which may be stepped or slewed. This turns them into
-// system instants that are never earlier than the truth: a stamp that a step may have spoilt becomes "now".
-class StampReader {
+// system instants that are never earlier than the truth: a timestamp that a step may have spoilt becomes
+// "now".
+class TimestampReader {
  public:
   // `slewed_last` is of a time when nothing was waiting.
-  StampReader(std::chrono::nanoseconds& offset_last, Duration slewed_last) {
+  TimestampReader(std::chrono::nanoseconds& offset_last, Duration slewed_last) {
     // Losing the core between the two readings would look like a step, and hide the age of a whole backlog.
     for (int tries = 0; tries < 3; ++tries) {
       const Instant before = system_now();
