@@ -9,10 +9,6 @@ namespace sidelink::ledger {
 namespace {
 
 constexpr Duration kPlanInterval = 200ms;
-constexpr Duration kRepairPeriod = 10s;  // each shard is compared with one other home this often
-// That folds and lists the shard's live rows at both homes, so one that has many is compared less often.
-constexpr Duration kRestPerLiveRow = 200ms;
-constexpr Duration kRestMax = 60s;
 // A home that is only a moment late is waited for, even if it could be done without.
 constexpr Duration kPatience = 2s;
 constexpr Duration kSerialError = 2s;  // a key's serial and the wall clock are both in whole seconds
@@ -82,8 +78,8 @@ void Recovery::restart() {
 
 void Recovery::restart(const ShardSet& shards) {
   puller_.cancel(shards);
+  pace_.restart(shards);
   loss_recorded_ &= ~shards;
-  lagging_ &= ~shards;
   opening_ &= ~shards;
   voting_early_ &= ~shards;
   context_.held_back &= ~shards;
@@ -175,7 +171,9 @@ void Recovery::on_record_written() {
   plan_again();
 }
 
-Instant Recovery::next_wakeup() const { return std::min({next_plan_, next_repair_, puller_.next_wakeup()}); }
+Instant Recovery::next_wakeup() const {
+  return std::min({next_plan_, pace_.next_wakeup(), puller_.next_wakeup()});
+}
 
 void Recovery::tick() {
   for (const PullResult& result : puller_.take_results()) on_result(result);
@@ -194,8 +192,8 @@ void Recovery::tick() {
     next_plan_ =
         context_.ready() && context_.held_back.none() && !seeking ? kNever : context_.now + kPlanInterval;
   }
-  break_off_repairs_for_cut();
-  if (context_.now >= next_repair_) repair_next();
+  if (const ShardSet breaks = pace_.take_breaks(); breaks.any()) break_off(breaks);
+  if (const std::optional<Shard> shard = pace_.take_turn(shards_)) repair(*shard);
   puller_.tick();
 }
 
@@ -204,10 +202,7 @@ void Recovery::on_result(const PullResult& result) {
   progress.pulling = kNoSite;
   opening_.reset(result.shard);
   if (context_.caught_up[result.shard]) {
-    progress.compared = context_.now;
-    if (result.merged)
-      progress.rest = std::min(kRestPerLiveRow * static_cast<int>(result.live_rows), kRestMax);
-    if (result.merged && progress.pulls_owed > 0) lagging_[result.shard] = --progress.pulls_owed > 0;
+    pace_.note_compared(result);
     const bool whole = result.merged && !result.skipped;
     return review(result.shard,
                   whole ? std::optional(SiteIncarnation{result.source, result.life}) : std::nullopt);
@@ -528,10 +523,16 @@ void Recovery::pass_over_mute_source(Shard shard) {
   if (progress.passed_over || !puller_.is_mute(progress.pulling) ||
       std::ranges::none_of(sources_of(shard), is_better))
     return;
-  puller_.cancel(ShardSet().set(shard));
-  progress.pulling = kNoSite;
-  opening_.reset(shard);
+  break_off(ShardSet().set(shard));
   progress.passed_over = true;
+}
+
+void Recovery::break_off(const ShardSet& shards) {
+  puller_.cancel(shards);
+  opening_ &= ~shards;
+  for (const Shard shard : shards_) {
+    if (shards[shard]) progress_[shard].pulling = kNoSite;
+  }
 }
 
 void Recovery::pull(Shard shard, SiteId source) {
@@ -674,43 +675,11 @@ void Recovery::review(Shard shard, std::optional<SiteIncarnation> copied) {
                 [this, shard](const std::vector<SiteId>& to_copy) { copy_from_returned(shard, to_copy); });
 }
 
-// One of so many sources was on the majority's side.
-void Recovery::note_missed(const ShardSet& shards) {
-  if (shards.any()) missed_at_ = context_.now;
-  for (const Shard shard : shards_) {
-    if (!shards[shard] || !context_.caught_up[shard] ||
-        (progress_[shard].rest < kRestMax && !lagging_[shard]))
-      continue;
-    progress_[shard].pulls_owed = context_.layout.homes(shard).size() - context_.layout.majority(shard);
-    lagging_[shard] = progress_[shard].pulls_owed > 0;
-  }
-}
-
-// A bill reads a shard that is being pulled twice, and that takes long if it has many live rows.
-bool Recovery::gives_way_to_cut(Shard shard) const {
-  const Progress& progress = progress_[shard];
-  return context_.cut_is_in_use() && context_.caught_up[shard] && progress.rest == kRestMax &&
-         !lagging_[shard] && context_.now < progress.compared + 3 * kRestMax;
-}
-
-void Recovery::break_off_repairs_for_cut() {
-  if (std::exchange(cut_, context_.cut()) == context_.cut()) return;
-  for (const Shard shard : shards_) {
-    if (gives_way_to_cut(shard) && std::exchange(progress_[shard].pulling, kNoSite) != kNoSite)
-      puller_.cancel(ShardSet().set(shard));
-  }
-}
-
-void Recovery::repair_next() {
-  next_repair_ = context_.now + kRepairPeriod / static_cast<int>(std::max<size_t>(shards_.size(), 1));
-  if (shards_.empty()) return;
-  const Shard shard = shards_[repair_turn_++ % shards_.size()];
+void Recovery::repair(Shard shard) {
   Progress& progress = progress_[shard];
   if (!context_.caught_up[shard] || progress.pulling != kNoSite) return;
   progress.may_pull_again = true;
-  const bool hurries = lagging_[shard] && context_.now >= missed_at_ + kPatience;
-  if ((context_.now < progress.compared + progress.rest && !hurries) || gives_way_to_cut(shard))
-    return review(shard);
+  if (!pace_.is_due(shard)) return review(shard);
   ++progress.turn;
   const std::vector<SiteId> sources = sources_of(shard);
   const auto source =

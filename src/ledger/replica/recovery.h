@@ -37,12 +37,13 @@
 // caught up, it still answers nothing, vouches for nothing, and counts as lost.
 //
 // Caught-up shards are then pulled in turn, for ever, which repairs what lost writes left out.
+// repair_pace.h says when.
 #pragma once
 
 #include <set>
 
 #include "ledger/replica/lost_disks.h"
-#include "ledger/replica/puller.h"
+#include "ledger/replica/repair_pace.h"
 
 namespace sidelink::ledger {
 
@@ -76,10 +77,7 @@ class Recovery {
     return puller_.on_reply(from, incarnation, reply);
   }
   const ShardSet& voting_early() const { return voting_early_; }
-  // It has missed writes of these, and stays a sound home. Those with many live rows are pulled soon, and
-  // count as lagging until then.
-  void note_missed(const ShardSet& shards);
-  const ShardSet& lagging() const { return lagging_; }
+  RepairPace& pace() { return pace_; }
   void tick();
   Instant next_wakeup() const;
 
@@ -114,9 +112,6 @@ class Recovery {
     bool disclaiming = false;
     bool disclaimed = false;
     bool may_pull_again = false;
-    size_t pulls_owed = 0;  // while it lags
-    Instant compared = kLongAgo;
-    Duration rest{};        // before it is compared again
     bool complete = false;  // it only waits for the disk to say that it holds the shard
 
     bool has_merged(SiteId site) const { return vouched.contains(site) || merged.contains(site); }
@@ -159,13 +154,13 @@ class Recovery {
   bool out_of_patience() const;
   std::vector<SiteId> sources_of(Shard shard) const;
   void forget_outdated_merges(Shard shard, const std::vector<SiteId>& sources);
-  bool gives_way_to_cut(Shard shard) const;
-  void break_off_repairs_for_cut();
-  void repair_next();
+  void break_off(const ShardSet& shards);
+  void repair(Shard shard);
 
   Context& context_;
   Roster& roster_;
   Puller puller_;
+  RepairPace pace_{context_};
   ShardSet heard_all_;      // it caught up on these from every other home, and found no seal
   ShardSet loss_recorded_;  // for the sites that are written off now
   ShardSet opening_;        // a pull that leaves out closed days is under way
@@ -180,11 +175,6 @@ class Recovery {
   Instant listen_until_ = kLongAgo;
   Instant behind_since_ = kNever;
   Instant next_plan_ = kLongAgo;
-  Instant next_repair_ = kLongAgo;
-  ShardSet lagging_;
-  Instant missed_at_ = kLongAgo;
-  Cut cut_{};
-  size_t repair_turn_ = 0;
   uint64_t attempts_ = 0;
 };
 

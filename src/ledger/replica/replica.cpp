@@ -369,7 +369,7 @@ void Replica::review() {
   replace_file_if_safe();
   for (auto& [site, unpacker] : unpackers_) unpacker.forget_old(context_.now);
   roster_.note_silences();
-  recovery_.note_missed(roster_.left_out());
+  recovery_.pace().note_missed(roster_.left_out());
   roster_.watch_those_without_shards();
   revived_elsewhere_ = roster_.revived_elsewhere();
   context_.copied &= !context_.ready();
@@ -428,7 +428,7 @@ void Replica::remember() {
 void Replica::publish() {
   const auto now =
       std::tuple(context_.layout_changes, context_.founded(), context_.generation(), context_.caught_up,
-                 context_.serving() & ~revived_elsewhere_, context_.held_back, recovery_.lagging());
+                 context_.serving() & ~revived_elsewhere_, context_.held_back, recovery_.pace().lagging());
   auto published = std::tie(standing_.layout_changes, standing_.founded, standing_.generation,
                             standing_.caught_up, standing_.serving, standing_.held_back, standing_.lagging);
   if (published == now) return;
