@@ -1,8 +1,6 @@
 #include "cli/relay_reports.h"
 
-#include <future>
-
-#include "ledger/query/read.h"
+#include "ledger/query/aside.h"
 
 namespace sidelink::cli {
 namespace {
@@ -18,16 +16,16 @@ Result<node::RelayStatus> parse_status(const std::string& text) {
 }  // namespace
 
 std::vector<RelayReport> ask_all_relays(const ledger::QueryClient& client, const wire::City& city) {
-  std::vector<std::future<RelayReport>> asked;
+  std::vector<ledger::Aside<RelayReport>> asked;
   for (const std::vector<wire::Site>* sites : {&city.sites, &city.retired}) {
     for (const wire::Site& site : *sites) {
-      asked.push_back(std::async(ledger::kAsideIfPossible, [&client, id = site.id] {
+      asked.emplace_back(true, [&client, id = site.id] {
         return RelayReport{id, client.status(id).and_then(parse_status)};
-      }));
+      });
     }
   }
   std::vector<RelayReport> reports(asked.size());
-  std::ranges::transform(asked, reports.begin(), &std::future<RelayReport>::get);
+  std::ranges::transform(asked, reports.begin(), &ledger::Aside<RelayReport>::get);
   std::erase_if(reports, [&](const RelayReport& report) {
     return city.find(report.site) == nullptr && !(report.status && report.status->shards > 0);
   });

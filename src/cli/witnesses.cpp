@@ -133,10 +133,11 @@ Result<> Witness::stamp(File& file, const Looks& looks, const Stamping& stamping
   if (!file.seen) return {};
   if (Result<> writable = can_write_beside(file.seen->path()); !writable) return writable;
   std::vector<Result<>> stamped(looks.size());
-  std::ignore = for_each_index(looks.size(), kShardThreads, [&](size_t index) {
-    stamped[index] = stamping(*file.seen, looks[index]);
-    return Result<>();
-  });
+  std::vector<Aside<Result<>>> begun;
+  begun.reserve(looks.size());
+  for (const StampsSeen::Look& look : looks)
+    begun.emplace_back(true, [&] { return stamping(*file.seen, look); });
+  std::ranges::transform(begun, stamped.begin(), &Aside<Result<>>::get);
   Result<> all = fleet::lock_folder(file.seen->path().parent_path()).and_then([&](const Descriptor&) {
     const Result<bool> lost = file.seen->compare_with_the_file(layout_, ask, kShardThreads);
     file.overtaken = lost == true;

@@ -418,6 +418,7 @@ Result<> StampsSeen::raise(const Layout& layout, const Look& look, const std::ve
         if (!look.homes.contains(home)) return fail("it was not read");
         Result<Answer> answer = ask(home, question);
         if (answer ? answer->referral.has_value() : answer.error().message == kPassedOver) return answer;
+        if (says_moving(answer)) return answer;
         // The look has not seen the start of a home that has restarted since.
         if (answer && life_of(home, *answer) != look.homes.at(home)) answer = fail("it has restarted");
         const std::scoped_lock lock(mutex);

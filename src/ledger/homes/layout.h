@@ -3,10 +3,12 @@
 
 #include <atomic>
 #include <forward_list>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <span>
 
+#include "base/time.h"
 #include "ledger/homes/epoch.h"
 #include "ledger/homes/placement.h"
 
@@ -50,6 +52,11 @@ class Layout {
   // For a client whose questions cross a network. It asks a shard's homes at the same time, and so too the
   // questions that do not depend on each other. Whatever it asks through must be safe for many threads.
   bool asks_at_once = false;
+  // How a client waits for a shard that is moving.
+  struct Patience {
+    Duration lasts{};
+    std::function<void(Duration)> pause{};
+  } patience;
 
  private:
   // It only saves questions, so a copy begins without it.

@@ -1,12 +1,12 @@
-// Bounds how much all threads are reading at once. A read that is over the bound is made alone.
+// Bounds how much all fibers are reading at once. A read that is over the bound is made alone.
 #pragma once
 
-#include <condition_variable>
 #include <functional>
 #include <memory>
 #include <mutex>
 
 #include "base/result.h"
+#include "ledger/query/fibers.h"
 
 namespace sidelink::ledger {
 
@@ -32,7 +32,7 @@ class InFlight {
  private:
   const uint64_t size_max_;
   std::mutex mutex_;
-  std::condition_variable freed_;
+  Signal freed_;
   uint64_t size_ = 0;
 };
 

@@ -76,7 +76,7 @@ Result<> check_statements(const Layout& layout, Shard shard, std::vector<Proposa
 
 Result<> WholeStatements::check(const Layout& layout, Shard shard, std::vector<Proposal> statements,
                                 const AskSite& ask) {
-  const std::scoped_lock lock(mutex_);
+  const std::scoped_lock lock(turn_);
   std::erase_if(statements, [&](const Proposal& each) { return passed_.contains(each.id()); });
   return check_statements(layout, shard, statements, ask).map([&] {
     for (const Proposal& each : statements) passed_.emplace(each.id(), each);
@@ -84,7 +84,7 @@ Result<> WholeStatements::check(const Layout& layout, Shard shard, std::vector<P
 }
 
 Result<> WholeStatements::check_again(const Layout& layout, Shard shard, const AskSite& ask) {
-  const std::scoped_lock lock(mutex_);
+  const std::scoped_lock lock(turn_);
   std::vector<Proposal> statements;
   statements.reserve(passed_.size());
   for (const auto& [id, each] : passed_) statements.push_back(each);

@@ -8,6 +8,7 @@
 
 #include <set>
 
+#include "ledger/query/fibers.h"
 #include "ledger/query/query.h"
 
 namespace sidelink::ledger {
@@ -36,7 +37,7 @@ class WholeStatements {
   std::set<StreamId> billed;
 
  private:
-  std::mutex mutex_;
+  Turn turn_;
   std::map<StreamId, Proposal> passed_;
 };
 

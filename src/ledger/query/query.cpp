@@ -18,7 +18,7 @@
 namespace sidelink::ledger {
 namespace {
 
-// Each of many threads holds a batch, so one has only as many cars' days as the last suggests would weigh
+// Each of many fibers holds a batch, so one has only as many cars' days as the last suggests would weigh
 // this.
 constexpr uint64_t kBatchWeight = 2048;
 constexpr size_t kCarDaysAtFirst = 4;
@@ -28,6 +28,8 @@ constexpr size_t kDifferingMany = 20;  // which would take over two batches
 constexpr size_t kDifferingPartsAtOnce = 8;
 
 constexpr int kHopsMax = 4;
+constexpr Duration kMovePauseMin = 50ms;
+constexpr Duration kMovePauseLong = 400ms;
 constexpr size_t kOthersHeard = 3;
 constexpr size_t kOthersTriedMin = 16;
 constexpr Duration kSearchTimeMax = 20s;  // after those
@@ -125,58 +127,94 @@ std::optional<SiteId> next_to_ask(const Layout& layout, Shard shard, const std::
   return next ? next : untried(layout.sites(), mix(shard + kShards * tried.size()) % wire::kSitesMax);
 }
 
+// What the answers to one question show of where its shard is.
+class Whereabouts {
+ public:
+  Whereabouts(const Epoch& epoch, const AskSite& ask) : epoch_(epoch), ask_(ask) {}
+
+  // Any thread may call it. A referral becomes an error.
+  Result<Answer> ask(SiteId site, const Question& question) {
+    Result<Answer> answer = ask_(site, question);
+    const std::scoped_lock lock(mutex_);
+    if (says_moving(answer)) between_.insert(site);
+    if (answer && !answer->referral) answered_.insert(site);
+    if (!answer || !answer->referral) return answer;
+    const Epoch& named = *answer->referral;
+    const bool ours = named.ledger == epoch_.ledger;
+    ++referrals_;
+    // A home hears of a new epoch a moment after its mover does.
+    if (ours && named.number < epoch_.number && epoch_.has(site)) between_.insert(site);
+    if ((!ours || named > epoch_) && (!later_ || named.number > later_->number)) later_ = named;
+    return fail(ours ? Error{"it knows other homes of the shard"}
+                     : Error{"it keeps a ledger that began with other sites"});
+  }
+
+  void ask_other_sites(const Layout& layout, Shard shard) {
+    std::set<SiteId> tried(epoch_.homes.begin(), epoch_.homes.end());
+    const auto give_up = std::chrono::steady_clock::now() + kSearchTimeMax;
+    for (size_t count = 0; !later_ && referrals_ < kOthersHeard; ++count) {
+      const std::optional<SiteId> other = next_to_ask(layout, shard, tried);
+      if (!other || (count >= kOthersTriedMin && std::chrono::steady_clock::now() > give_up)) break;
+      tried.insert(*other);
+      std::ignore = ask(*other, addressed(epoch_, {.shard = shard, .want = Question::Want::kDigests}));
+    }
+  }
+
+  const std::optional<Epoch>& later() const { return later_; }
+  // Only a move keeps the homes from making a majority.
+  bool is_moving() const {
+    return !between_.empty() && between_.size() + answered_.size() >= epoch_.majority();
+  }
+
+ private:
+  const Epoch& epoch_;
+  const AskSite& ask_;
+  std::mutex mutex_;
+  std::optional<Epoch> later_;
+  size_t referrals_ = 0;
+  std::set<SiteId> answered_;
+  std::set<SiteId> between_;  // two epochs
+};
+
+Result<std::vector<Answer>> ask_epoch(const Layout& layout, const Epoch& epoch, const Question& question,
+                                      const AskSite& ask) {
+  std::optional<Question> readdressed;
+  if (question.layout != epoch.ledger || question.epoch != epoch.number)
+    readdressed = addressed(epoch, question);
+  for (const wire::Site* newcomer : layout.newcomers(question.shard, epoch.homes, Layout::Heard::kSome)) {
+    if (!readdressed) readdressed = question;
+    const WallTime made{std::chrono::seconds(newcomer->key_serial)};
+    readdressed->outgrown = std::min(readdressed->outgrown.value_or(made), made);
+  }
+  return ask_homes(epoch, readdressed ? *readdressed : question, ask, layout.asks_at_once);
+}
+
 }  // namespace
 
 // It goes by the latest epoch that the homes or a few other sites name.
 Result<std::vector<Answer>> ask_majority(const Layout& layout, const Question& question, const AskSite& ask) {
-  for (int hops = 0;; ++hops) {
+  Duration waited{};
+  for (int hops = 0;;) {
     const Epoch& epoch = layout.epoch(question.shard);
-    std::mutex mutex;
-    std::optional<Epoch> later;
-    size_t heard = 0;
-    bool behind = false;
-    const AskSite ask_and_note = [&](SiteId site, const Question& asked) -> Result<Answer> {
-      Result<Answer> answer = ask(site, asked);
-      if (!answer || !answer->referral) return answer;
-      const std::scoped_lock lock(mutex);
-      const Epoch& named = *answer->referral;
-      ++heard;
-      behind |= is_behind(*answer, asked);
-      if ((named.ledger != epoch.ledger || named > epoch) && (!later || named.number > later->number))
-        later = named;
-      return fail(named.ledger == epoch.ledger ? Error{"it knows other homes of the shard"}
-                                               : Error{"it keeps a ledger that began with other sites"});
-    };
-    std::optional<Question> readdressed;
-    if (question.layout != epoch.ledger || question.epoch != epoch.number)
-      readdressed = addressed(epoch, question);
-    for (const wire::Site* newcomer : layout.newcomers(question.shard, epoch.homes, Layout::Heard::kSome)) {
-      if (!readdressed) readdressed = question;
-      const WallTime made{std::chrono::seconds(newcomer->key_serial)};
-      readdressed->outgrown = std::min(readdressed->outgrown.value_or(made), made);
-    }
+    Whereabouts shard(epoch, ask);
     Result<std::vector<Answer>> answers =
-        ask_homes(epoch, readdressed ? *readdressed : question, ask_and_note, layout.asks_at_once);
-    if (answers && later && later->ledger == epoch.ledger)
+        ask_epoch(layout, epoch, question, std::bind_front(&Whereabouts::ask, &shard));
+    if (answers && shard.later() && shard.later()->ledger == epoch.ledger)
       answers = fail("the ledger cannot be sure: {}", kMoving);
     if (answers) return answers;
 
-    if (behind && !later && !question.last_resort) {
-      Question patient = question;
-      patient.last_resort = true;
-      return ask_majority(layout, patient, ask);
+    // Homes that are sealed may have missed the end of the move, so other sites are asked before a long wait.
+    const bool waits = shard.is_moving() && waited < layout.patience.lasts;
+    const Duration pause = kMovePauseMin + waited / 8;
+    if (!waits || pause >= kMovePauseLong) shard.ask_other_sites(layout, question.shard);
+    if (shard.later() && hops++ < kHopsMax) {
+      layout.follow(question.shard, *shard.later());
+    } else if (waits && !shard.later()) {
+      layout.patience.pause(pause);
+      waited += pause;
+    } else {
+      return answers;
     }
-    std::set<SiteId> tried(epoch.homes.begin(), epoch.homes.end());
-    const auto give_up = std::chrono::steady_clock::now() + kSearchTimeMax;
-    for (size_t count = 0; !later && heard < kOthersHeard; ++count) {
-      const std::optional<SiteId> other = next_to_ask(layout, question.shard, tried);
-      if (!other || (count >= kOthersTriedMin && std::chrono::steady_clock::now() > give_up)) break;
-      tried.insert(*other);
-      std::ignore =
-          ask_and_note(*other, addressed(epoch, {.shard = question.shard, .want = Question::Want::kDigests}));
-    }
-    if (!later || hops == kHopsMax) return answers;
-    layout.follow(question.shard, std::move(*later));
   }
 }
 

@@ -80,7 +80,8 @@ inline constexpr size_t kCarDaysMax = 256;
 inline constexpr size_t kCarDaysAtOnce = 64;  // in one for rows
 inline constexpr size_t kWriteBytesMax = 256 << 10;
 
-// For work on all shards over the network. The more questions wait for a relay, the more travel together.
+// For work on all shards over the network, these are fibers. The more questions wait for a relay, the more
+// travel together.
 inline constexpr size_t kShardThreads = kShards;
 inline constexpr size_t kBulkThreads = 64;  // if each holds much of its shard in memory
 
@@ -169,6 +170,9 @@ inline const Layout& lone_layout() {
 
 // A home gives this error for the moment in which its shard is between two epochs.
 inline constexpr std::string_view kMoving = "the shard is moving to other homes";
+inline bool says_moving(const Result<Answer>& answer) {
+  return !answer && answer.error().message.ends_with(kMoving);
+}
 
 // With this error an AskSite, or a home that lags, puts a site off. If the other homes make no majority, the
 // site is asked again with `last_resort` set.
@@ -180,7 +184,8 @@ inline constexpr std::string_view kPassedOver = "it was not asked, because it ha
 Result<std::vector<BillLine>> read_bill(const Layout& layout, const Filter& filter, const Grouping& grouping,
                                         const AskSite& ask, size_t threads = 1);
 
-// The answers of a majority of the shard's homes. If those make none, it follows the shard to other homes.
+// The answers of a majority of the shard's homes. If those make none, it follows the shard to other homes,
+// and waits for a move that is under way for as long as the layout's patience lasts.
 Result<std::vector<Answer>> ask_majority(const Layout& layout, const Question& question, const AskSite& ask);
 
 // The rest are about the one shard and section that the question names, and know nothing of closing.

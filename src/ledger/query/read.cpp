@@ -1,7 +1,5 @@
 #include "ledger/query/read.h"
 
-#include <thread>
-
 #include "ledger/query/bill.h"
 #include "ledger/query/day_lines.h"
 #include "ledger/query/late_entries.h"
@@ -154,7 +152,7 @@ class ShardReader {
   Bill bill_;
 };
 
-// Only over a network does time pass for a closer while this thread sleeps.
+// Only over a network does time pass for a closer while this pauses.
 Result<ClosedDays> read_after_fence(const Layout& layout, const Question& question, const AskSite& ask) {
   constexpr Duration kPauseMin = 20ms;
   const auto began = std::chrono::steady_clock::now();
@@ -164,7 +162,7 @@ Result<ClosedDays> read_after_fence(const Layout& layout, const Question& questi
     if (!days || !days->first_fenced(question.filter.day_first, question.filter.day_last) ||
         !layout.asks_at_once || waited >= kFenceLasts)
       return days;
-    std::this_thread::sleep_for(kPauseMin + waited / 8);
+    pause_for(kPauseMin + std::chrono::duration_cast<Duration>(waited / 8));
   }
 }
 

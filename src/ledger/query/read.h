@@ -19,12 +19,6 @@ Error closed_in_part(Day day, const std::string& loss);  // in its place, after 
 // Asked through this, a day that is being closed reads as open. Its figures may still grow or move.
 AskSite ignoring_undecided(AskSite ask);
 
-// A home hears of a new epoch a moment after its mover does. It is waited for if it is the last resort.
-inline bool is_behind(const Answer& answer, const Question& question) {
-  return answer.referral && answer.referral->ledger == question.layout &&
-         answer.referral->number < question.epoch;
-}
-
 // On a thread of its own if the system allows one more, and otherwise when its result is wanted.
 inline constexpr std::launch kAsideIfPossible = std::launch::async | std::launch::deferred;
 

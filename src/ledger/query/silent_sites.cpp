@@ -23,7 +23,7 @@ AskSite SilentSites::asking_last(AskSite ask) {
     Result<Answer> answer = ask(site, question);
     if (answer && question.writes())
       note_write(site, std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - began));
-    note(site, answer.has_value());
+    note(site, answer || says_moving(answer));
     return answer;
   };
 }

@@ -1,7 +1,6 @@
 #include "ledger/service/batcher.h"
 
 #include <algorithm>
-#include <thread>
 
 #include "ledger/service/codec.h"
 
@@ -17,7 +16,7 @@ Result<std::string> Batcher::ask(std::string question, const Send& send, bool wr
   sending_ = true;
   while (!call.outcome) send_some(send, std::min(bytes_max, kQuestionBytesMax), lock);
   sending_ = false;
-  if (!calls_.empty()) calls_.front()->changed.notify_one();
+  if (!calls_.empty()) calls_.front()->changed.notify_all();
   return std::move(*call.outcome);
 }
 
@@ -32,7 +31,7 @@ void Batcher::linger(std::unique_lock<std::mutex>& lock) const {
   for (int pauses = 0; round_trip >= kWorthwhile && pauses < kPausesMax && calls_.size() > seen; ++pauses) {
     seen = calls_.size();
     lock.unlock();
-    std::this_thread::sleep_for(round_trip / kPausesInARoundTrip);
+    pause_for(round_trip / kPausesInARoundTrip);
     lock.lock();
   }
 }
@@ -55,7 +54,7 @@ void Batcher::send_some(const Send& send, size_t bytes_max, std::unique_lock<std
   quickest_ = std::min(took, quickest_.value_or(took));
   for (size_t i = 0; i < std::min(outcomes.size(), questions.size()); ++i, calls_.pop_front()) {
     calls_.front()->outcome = std::move(outcomes[i]);
-    calls_.front()->changed.notify_one();
+    calls_.front()->changed.notify_all();
   }
 }
 

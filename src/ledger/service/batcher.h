@@ -1,9 +1,8 @@
-// Gathers the questions that threads have for one relay. Those that come while a request is under way travel
+// Gathers the questions that fibers have for one relay. Those that come while a request is under way travel
 // together in the next, since a request costs far more than most answers. Over a long link a request also
 // waits a moment while more keep coming, or they would wait for a whole round trip.
 #pragma once
 
-#include <condition_variable>
 #include <deque>
 #include <functional>
 #include <mutex>
@@ -13,7 +12,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "base/time.h"
+#include "ledger/query/fibers.h"
 
 namespace sidelink::ledger {
 
@@ -35,7 +34,7 @@ class Batcher {
     std::string question;
     bool writes = false;
     std::optional<Result<std::string>> outcome{};
-    std::condition_variable changed{};
+    Signal changed{};
   };
 
   void linger(std::unique_lock<std::mutex>& lock) const;

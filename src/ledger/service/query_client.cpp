@@ -7,7 +7,6 @@
 #include <csignal>
 #include <mutex>
 #include <nlohmann/json.hpp>
-#include <thread>
 
 #include "ledger/query/read.h"
 #include "ledger/service/batcher.h"
@@ -20,10 +19,8 @@ namespace sidelink::ledger {
 namespace {
 
 constexpr Duration kConnectTimeout = 3s;
-constexpr Duration kSignOfLifeEvery = 1s;  // so a relay that pauses is given up within 5 s
-constexpr int kFailureStandsFor = 4;       // times as long as it took to come
-constexpr Duration kMovePause = 50ms;
-constexpr int kMovePausesMax = 60;              // for one site and shard
+constexpr Duration kSignOfLifeEvery = 1s;       // so a relay that pauses is given up within 5 s
+constexpr int kFailureStandsFor = 4;            // times as long as it took to come
 constexpr std::chrono::seconds kRounding = 2s;  // of a key's serial, an uptime and the wall clock
 constexpr int kOk = 200;
 constexpr int kNotFound = 404;
@@ -62,15 +59,19 @@ class QueryClient::Session {
     const wire::Site* site = client_.city_.find_relay(id);
     if (site == nullptr) return fail("it is not in the city file");
     Lane& lane = sites_.at(id);
-    const std::scoped_lock lock(lane.mutex);
-    const auto began = std::chrono::steady_clock::now();
+    const std::scoped_lock lock(lane.calling);
+    auto began = std::chrono::steady_clock::now();
     if (began < lane.next_try) return fail(lane.failure);
     const bool reused = lane.http != nullptr;
     if (!reused) open(lane, *site);
-    httplib::Result response = await(lane, *site, request);
-    // The relay may have closed an idle connection just as it was used again.
-    if (!response && reused && std::chrono::steady_clock::now() - began < 1s)
+    httplib::Result response(nullptr, httplib::Error::Unknown);
+    block_on([&] {
+      began = std::chrono::steady_clock::now();
       response = await(lane, *site, request);
+      // The relay may have closed an idle connection just as it was used again.
+      if (!response && reused && std::chrono::steady_clock::now() - began < 1s)
+        response = await(lane, *site, request);
+    });
     if (!response) {
       lane.failure = Error{fmt::format("{} at {}", explain(response.error(), lane), to_string(site->query))};
       const auto ended = std::chrono::steady_clock::now();
@@ -89,19 +90,15 @@ class QueryClient::Session {
     const auto found = sites_.find(id);
     if (found == sites_.end()) return fail("it is not in the city file");
     Lane& lane = found->second;
-    for (;; std::this_thread::sleep_for(kMovePause)) {
-      Result<Answer> answer =
-          question.want == Question::Want::kPut ? put(id, question) : ask_once(id, question);
-      if (answer && !answer->referral && question.outgrown &&
-          ignorant_since(id) > *question.outgrown + kRounding)
-        return fail(
-            "it has restarted with an older city file, so the shard may have moved without its knowing; "
-            "`sidelink apply` gives it yours");
-      if (answer) lane.has_answered[question.shard] = !answer->referral;
-      const bool moving =
-          answer ? question.last_resort && is_behind(*answer, question) : answer.error().message == kMoving;
-      if (!moving || ++lane.pauses[question.shard] > kMovePausesMax) return answer;
-    }
+    Result<Answer> answer =
+        question.want == Question::Want::kPut ? put(id, question) : ask_once(id, question);
+    if (answer && !answer->referral && question.outgrown &&
+        ignorant_since(id) > *question.outgrown + kRounding)
+      return fail(
+          "it has restarted with an older city file, so the shard may have moved without its knowing; "
+          "`sidelink apply` gives it yours");
+    if (answer) lane.has_answered[question.shard] = !answer->referral;
+    return answer;
   }
 
   // A reader's way to write. The answer is the first, and so that of the oldest life that took a part.
@@ -126,12 +123,11 @@ class QueryClient::Session {
  private:
   struct Lane {
     Batcher batcher;
-    std::mutex mutex;
-    std::mutex putting;
+    Turn calling;
+    Turn putting;
     std::array<std::atomic<bool>, kShards> has_answered{};
-    std::array<std::atomic<int>, kShards> pauses{};
-    std::once_flag status_read;
-    WallTime ignorant_since = WallTime::max();
+    Turn reading_status;
+    std::optional<WallTime> ignorant_since;
     Admit admit;
     const char* refusal = nullptr;  // why the credential of whoever answers was not accepted
     std::unique_ptr<httplib::SSLClient> http;
@@ -164,7 +160,8 @@ class QueryClient::Session {
   // When the relay started, if its city file is older than ours.
   WallTime ignorant_since(SiteId id) {
     Lane& lane = sites_.at(id);
-    std::call_once(lane.status_read, [&] {
+    const std::scoped_lock lock(lane.reading_status);
+    if (!lane.ignorant_since) {
       const auto status = nlohmann::json::parse(
           call(id, [](httplib::SSLClient& http) { return http.Get(kStatusPath); }).value_or(""), nullptr,
           false);
@@ -174,8 +171,8 @@ class QueryClient::Session {
       lane.ignorant_since = number("city_version") >= client_.city_.version
                                 ? WallTime{}
                                 : wall_time_now() - std::chrono::seconds(number("uptime_s"));
-    });
-    return lane.ignorant_since;
+    }
+    return *lane.ignorant_since;
   }
 
   // A large answer may take long, so it is waited for while the relay still takes new connections.
@@ -287,6 +284,7 @@ QueryClient::QueryClient(wire::City city, wire::Identity operator_identity, Dura
 Layout QueryClient::layout() const {
   Layout layout = layout_of(city_);
   layout.asks_at_once = true;
+  layout.patience = {timeout_, pause_for};
   return layout;
 }
 

@@ -12,8 +12,8 @@ inline constexpr const char* kUnanswered = "no answer, or this credential was re
 
 class QueryClient {
  public:
-  // It dials each site's `query` address. `timeout` bounds the wait for one relay's answer about one shard.
-  // A relay that gives no sign of life is given up within 5 s.
+  // It dials each site's `query` address. `timeout` bounds the wait for one relay's answer about one shard,
+  // and for that shard's move. A relay that gives no sign of life is given up within 5 s.
   QueryClient(wire::City city, wire::Identity operator_identity, Duration timeout = 60s);
 
   // As read_bill(): an error means that the answer cannot be sure, and says why.

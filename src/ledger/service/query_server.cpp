@@ -9,6 +9,7 @@
 #include "base/parallel.h"
 #include "base/quota.h"
 #include "http/server.h"
+#include "ledger/query/read.h"
 #include "ledger/service/arrivals.h"
 #include "ledger/service/codec.h"
 #include "ledger/service/tls.h"
@@ -169,7 +170,7 @@ struct QueryServer::State {
       const bool writes = question && question->writes();
       if (writes && ++write_count > kShards) break;
       bodies.push_back(std::async(
-          writes ? std::launch::async : std::launch::deferred, [this, question = std::move(question)] {
+          writes ? kAsideIfPossible : std::launch::deferred, [this, question = std::move(question)] {
             return question.and_then([&](const Question& each) { return body_for(each); });
           }));
     }

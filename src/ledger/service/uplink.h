@@ -2,11 +2,10 @@
 // link they must not all go at once.
 #pragma once
 
-#include <condition_variable>
 #include <functional>
 #include <mutex>
 
-#include "base/time.h"
+#include "ledger/query/fibers.h"
 
 namespace sidelink::ledger {
 
@@ -23,7 +22,7 @@ class Uplink {
   static constexpr size_t kRoomMin = 24 << 10;  // which takes 3 s at 64 kbit/s
 
   mutable std::mutex mutex_;
-  std::condition_variable freed_;
+  Signal freed_;
   size_t room_ = kRoomMin;  // grows while requests that fill it are quick, and is halved by a slow one
   size_t under_way_ = 0;
 };

@@ -3,10 +3,10 @@
 #include <atomic>
 #include <mutex>
 #include <set>
-#include <thread>
 
 #include "ledger/closing/closer.h"
 #include "ledger/query/bill.h"
+#include "ledger/query/fibers.h"
 #include "ledger/query/read.h"
 #include "ledger/query/sections.h"
 #include "ledger/sqlite/archives.h"
@@ -32,7 +32,7 @@ Result<> await_rival(const Layout& layout, Shard shard, std::span<const Day> day
     const Result<ClosedDays> known = read_closed_days(layout, shard, ask);
     if (!known) return fail(known.error());
     if (!known->first_fenced(days.front(), days.back())) break;
-    std::this_thread::sleep_for(kPollGapMin + (std::chrono::steady_clock::now() - now));
+    pause_for(kPollGapMin + std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - now));
   }
   return {};
 }
