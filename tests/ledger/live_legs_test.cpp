@@ -147,7 +147,9 @@ TEST(LiveLegs, AFileGivesTheSameDigestsWithoutReadingItsRowsWhereverThoseLie) {
     ASSERT_TRUE(store->run(job).ok);
     if (step % 7 == 0)
       store->run({.kind = StoreJob::Kind::kList, .listing = {shard_range(0), Level::kDay, 9}});
-    if (step % 25 == 0) store.emplace(folder.path());
+    // A store that has just opened moves its clock on with its first job, which must not come between the
+    // reads.
+    if (step % 25 == 0) store.emplace(folder.path()).run({.kind = StoreJob::Kind::kSave});
     ASSERT_EQ(rows_in(**store), all);
 
     Question question{.filter = {.closed = {statement_id(Day{std::chrono::days(21'001)}, 1)}},

@@ -13,6 +13,7 @@ constexpr Duration kPatience = 1s;  // in which relays that return together are 
 constexpr Duration kTurn = 3s;      // for which each home leaves a move to those before it
 constexpr Duration kNewcomerAwaitedFor = 30s;
 constexpr Duration kFillTimeMax = 30s;
+constexpr Duration kOwnStepMax = 10s;  // after that, another home may do better
 
 }  // namespace
 
@@ -146,8 +147,10 @@ void Mover::review(Shard shard) {
                         count_caught_up(shard, deciders(order)) >= quorum_of(epoch, order);
   if (const auto move = moves_.find(shard); move != moves_.end()) {
     const Move& begun = move->second;
-    const bool on_course =
-        begun.order.step == Step::kCopy ? begun.homes == homes : can_be_filled(shard, begun.homes);
+    const bool on_course = begun.order.step == Step::kCopy
+                               ? begun.homes == homes && begun.takes_over == sealed
+                               : can_be_filled(shard, begun.homes);
+    if (begun.order.step == Step::kCopy && begun.takes_over != sealed) give_way(shard);
     if (possible && on_course && begun.order.survivors == order.survivors) return;
     moves_.erase(move);
   }
@@ -159,7 +162,7 @@ void Mover::review(Shard shard) {
     next_healing_ = std::max(next_healing_, context_.now - kRepeatAfter) +
                     std::min<Duration>(heal_after_, kHealAfter) / kHealingsMax;
   }
-  begin(moves_[shard] = {order, std::move(homes)}, Step::kCopy);
+  begin(moves_[shard] = {order, std::move(homes), sealed}, Step::kCopy);
 }
 
 // With no home left, a shard begins again on empty disks, which record that as a loss.
@@ -235,6 +238,8 @@ bool Mover::advance(Move& move) {
   if (order.step == Step::kCopy) {
     const auto own = context_.record.promises.find(order.shard);
     const bool sealed = own != context_.record.promises.end();
+    if (sealed != move.takes_over)
+      return false;  // another mover was first, so the next review ends this move
     if (sealed && context_.now - move.began >= kTurn) move.homes = deciders(order);
     if (!std::ranges::all_of(move.homes,
                              [&](SiteId site) { return epoch.has(site) || move.done.contains(site); }))
@@ -256,6 +261,24 @@ bool Mover::advance(Move& move) {
   return false;
 }
 
+void Mover::repeat(const Move& move) {
+  const Order& order = move.order;
+  const bool of_new_homes = order.step == Step::kCopy || order.step == Step::kFill;
+  std::vector<SiteId> idle = deciders(order);
+  for (const SiteId site : of_new_homes ? move.homes : deciders(order)) {
+    // A copy is kept fresh for as long as it is asked for.
+    if (order.step == Step::kCopy ? context_.layout.is_home(site, order.shard) : move.done.contains(site))
+      continue;
+    context_.send(site, order.shard, order);
+    std::erase(idle, site);
+  }
+  // Homes that have nothing to do get the seal again, or they would take this mover for dead.
+  if (order.step == Step::kCopy || context_.now - move.began >= kOwnStepMax) return;
+  Order seal = order;
+  seal.step = Step::kSeal;
+  for (const SiteId site : idle) context_.send(site, order.shard, seal);
+}
+
 void Mover::tick() {
   if (has_room_) review();
   for (auto& [shard, move] : moves_) {
@@ -266,13 +289,7 @@ void Mover::tick() {
       for (const SiteId site : concerned) context_.send(site, News{{{shard, next}}});
       ++context_.counters.shards_moved;
     } else if (context_.now >= move.repeat_at) {
-      const bool of_new_homes = move.order.step == Step::kCopy || move.order.step == Step::kFill;
-      for (const SiteId site : of_new_homes ? move.homes : deciders(move.order)) {
-        // A copy is kept fresh for as long as it is asked for.
-        if (move.order.step == Step::kCopy ? !context_.layout.is_home(site, shard)
-                                           : !move.done.contains(site))
-          context_.send(site, shard, move.order);
-      }
+      repeat(move);
       move.repeat_at = context_.now + kRepeatAfter;
     }
   }

@@ -7,6 +7,7 @@
 //
 // Sealing and accepting are the two rounds of Paxos, so any home may take over, and only one epoch follows. A
 // seal names no homes. So if the newcomers die, the shard goes on in a new epoch with the homes that it had.
+// Each takeover keeps the shard sealed for longer, so a mover that is at work keeps the other homes from it.
 #pragma once
 
 #include "ledger/replica/recovery.h"
@@ -37,6 +38,7 @@ class Mover {
   struct Move {
     Order order;
     std::vector<SiteId> homes;             // that it is to have
+    bool takes_over = false;               // the shard was sealed already when this move began
     Promise found{};                       // the highest that the sealed homes have accepted
     std::map<SiteId, Incarnation> done{};  // who has reported this step
     std::set<SiteId> sealed{};             // also those that said so after a majority had
@@ -59,6 +61,7 @@ class Mover {
   void begin(Move& move, Step step) const;
   bool is_filled(Move& move) const;
   bool advance(Move& move);
+  void repeat(const Move& move);
 
   Context& context_;
   Roster& roster_;
