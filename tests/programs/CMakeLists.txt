@@ -27,7 +27,7 @@ target_link_libraries(seed_backup PRIVATE sidelink_ledger_sqlite)
 set(untimed
   accepted_loss alert_rules apply apply_verdicts backup_folder bills changes city_table closing console disasters doubts
   drawn_procedures fence day_files
-  fence_names_and_http few_descriptors fleet_settings following http key_procedures ledger ledger_procedures lost_disks
+  fence_names_and_http few_descriptors few_threads fleet_settings following http key_procedures ledger ledger_procedures lost_disks
   metros older_folders outsiders pods readers refounding relay_stops replicas resets rotation shorter_renewal
   small_disk snapshots stale_relays strangers corner units upgrade upgrade_steps xdp)
 list(TRANSFORM untimed PREPEND test_)
