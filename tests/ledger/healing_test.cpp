@@ -1,4 +1,4 @@
-// How long a continent's ledger takes to mend, in round trips and syncs.
+// How long a continent's ledger takes to mend.
 #include <gmock/gmock.h>
 
 #include "ledger/city_steps.h"
@@ -39,20 +39,6 @@ TEST(Healing, EachShardOfALostMetroMovesOnceThoughEveryDiskIsSlow) {
   }
   city.check_everything();
   EXPECT_THAT(city.violations, testing::IsEmpty());
-}
-
-TEST(Healing, AHomeThatWasAwayComparesWithItsLastSourcesSideBySide) {
-  constexpr Duration kRoundTrip = 200ms;
-  ModelCity city(5, 1);
-  ASSERT_TRUE(comes_up(city) && saves(city, site(0), {entry_of(1, 100)}));
-  for (auto& [ends, link] : city.links) link.delay = kRoundTrip / 2;
-  city.stop(site(4));
-  ASSERT_TRUE(saves(city, site(0), {entry_of(1, 200)}));
-  city.run_for(10s);
-  ASSERT_TRUE(city.start(site(4)));
-  const Instant began = city.now;
-  ASSERT_TRUE(comes_up(city, 10s));
-  EXPECT_LT(to_seconds(city.now - began) / to_seconds(kRoundTrip), 8);  // in turn they take one more
 }
 
 }  // namespace

@@ -48,5 +48,22 @@ TEST(KnownBugOfBills, ASearchedScenarioHasTheAnswersToOldAttachesUnderTheirDay) 
   known_bug([] { expect_right_bill(78000000155); });
 }
 
+// A relay sends two receipts that are lost, and loses power 1.3 s later. It is cut off for the first 0.4 s,
+// and its syncs take 667 ms, so their count reaches no disk.
+TEST(KnownBugOfBills, ALostDownlinkIsBilledThoughItsRelaysSyncsTakeMostOfItsLastSecond) {
+  known_bug([] { expect_right_bill(81000000059); });
+}
+
+// A lone sender reaches only a relay that is cut off. The car's disk goes back, and then the relay's is lost.
+TEST(KnownBugOfBills, WhatACutOffRelayDeliveredIsBilledThoughBothEndsLoseTheirDisks) {
+  known_bug([] { expect_right_bill(82000000907); });
+}
+
+// The bill is right: the answer to an undated attach is undated too. But that relay lags, so another has
+// given the car a date by then, and the checker goes by the time of the answer and not by that of its attach.
+TEST(KnownBugOfTheChecker, ALateAnswerToAnUndatedAttachMayBeUndated) {
+  known_bug([] { expect_right_bill(83000000307); });
+}
+
 }  // namespace
 }  // namespace sidelink::lab::sim

@@ -199,7 +199,7 @@ void Recovery::tick() {
 
 void Recovery::on_result(const PullResult& result) {
   Progress& progress = progress_[result.shard];
-  progress.pulling.erase(result.source);
+  progress.pulling = kNoSite;
   opening_.reset(result.shard);
   if (context_.caught_up[result.shard]) {
     pace_.note_compared(result);
@@ -520,8 +520,7 @@ void Recovery::pass_over_mute_source(Shard shard) {
   const auto is_better = [&](SiteId site) {
     return !puller_.is_mute(site) && !progress.vouched.contains(site) && roster_.caught_up(site, shard);
   };
-  if (progress.passed_over ||
-      std::ranges::none_of(progress.pulling, [&](SiteId site) { return puller_.is_mute(site); }) ||
+  if (progress.passed_over || !puller_.is_mute(progress.pulling) ||
       std::ranges::none_of(sources_of(shard), is_better))
     return;
   break_off(ShardSet().set(shard));
@@ -532,12 +531,12 @@ void Recovery::break_off(const ShardSet& shards) {
   puller_.cancel(shards);
   opening_ &= ~shards;
   for (const Shard shard : shards_) {
-    if (shards[shard]) progress_[shard].pulling.clear();
+    if (shards[shard]) progress_[shard].pulling = kNoSite;
   }
 }
 
 void Recovery::pull(Shard shard, SiteId source) {
-  progress_[shard].pulling.insert(source);
+  progress_[shard].pulling = source;
   Puller::Options options{context_.caught_up[shard] ? std::nullopt : std::optional(beginning(shard))};
   if (context_.caught_up[shard] || !progress_[shard].vouched.empty() || !progress_[shard].opened.empty())
     options.behind = 0s;
@@ -569,26 +568,12 @@ bool Recovery::open_first(Shard shard, const std::vector<SiteId>& sources) {
   return true;
 }
 
-// The first source is pulled alone, so that missing rows are fetched once. With the others only digests are
-// compared, so all that a majority needs are pulled side by side. Says whether there was any.
-bool Recovery::pull_caught_up(Shard shard, const std::vector<SiteId>& sources) {
-  Progress& progress = progress_[shard];
-  for (const SiteId site : sources) {
-    if (progress.vouched.contains(site) || !roster_.caught_up(site, shard)) continue;
-    if (!progress.has_merged(site)) progress.claims[site] = roster_.claim_of(site);
-    pull(shard, site);
-    if (progress.vouched.empty() ||
-        progress.vouched.size() + progress.pulling.size() >= context_.layout.majority(shard))
-      break;
-  }
-  return !progress.pulling.empty();
-}
-
+// One source at a time: an empty disk then fetches the rows once, and only compares digests with the others.
 void Recovery::advance(Shard shard) {
   Progress& progress = progress_[shard];
   if (context_.caught_up[shard]) return;
   pass_over_mute_source(shard);
-  if (!progress.pulling.empty()) return;
+  if (progress.pulling != kNoSite) return;
   if (progress.complete) return finish(shard);
   std::vector<SiteId> sources = sources_of(shard);
   std::ranges::stable_partition(sources, [&](SiteId site) { return !puller_.is_mute(site); });
@@ -610,9 +595,11 @@ void Recovery::advance(Shard shard) {
     progress.complete = true;
     return finish(shard);
   }
-  if (open_first(shard, sources) || pull_caught_up(shard, sources)) return;
-  auto source = sources.end();
-  if (worth_merging_in_any_state(shard, sources)) {
+  if (open_first(shard, sources)) return;
+  auto source = std::ranges::find_if(sources, [&](SiteId site) {
+    return !progress.vouched.contains(site) && roster_.caught_up(site, shard);
+  });
+  if (source == sources.end() && worth_merging_in_any_state(shard, sources)) {
     source = std::ranges::find_if(
         sources, [&](SiteId site) { return !progress.has_merged(site) && roster_.reachable(site, shard); });
   }
@@ -678,7 +665,7 @@ void Recovery::copy_from_returned(Shard shard, const std::vector<SiteId>& writte
   Progress& progress = progress_[shard];
   const std::vector<SiteId> back =
       without(written_off, [&](SiteId site) { return !roster_.caught_up(site, shard); });
-  if (!back.empty() && progress.pulling.empty() && context_.caught_up[shard] &&
+  if (!back.empty() && progress.pulling == kNoSite && context_.caught_up[shard] &&
       std::exchange(progress.may_pull_again, false))
     pull(shard, back[progress.turn % back.size()]);
 }
@@ -690,7 +677,7 @@ void Recovery::review(Shard shard, std::optional<SiteIncarnation> copied) {
 
 void Recovery::repair(Shard shard) {
   Progress& progress = progress_[shard];
-  if (!context_.caught_up[shard] || !progress.pulling.empty()) return;
+  if (!context_.caught_up[shard] || progress.pulling != kNoSite) return;
   progress.may_pull_again = true;
   if (!pace_.is_due(shard)) return review(shard);
   ++progress.turn;

@@ -92,7 +92,7 @@ class Recovery {
 
  private:
   struct Progress {
-    std::set<SiteId> pulling;             // sources. None is added until all have ended
+    SiteId pulling = kNoSite;
     uint64_t attempt = 0;                 // tells this from what a restart has left behind
     size_t turn = 0;                      // rotates the choice of source
     std::set<SiteId> vouched;             // merged while they were caught up
@@ -136,7 +136,6 @@ class Recovery {
   bool note_start(Shard shard);
   bool has_disclaimed(Shard shard);
   bool open_first(Shard shard, const std::vector<SiteId>& sources);
-  bool pull_caught_up(Shard shard, const std::vector<SiteId>& sources);
   void pull(Shard shard, SiteId source);
   void pass_over_mute_source(Shard shard);
   bool is_remembered(Shard shard) const;
