@@ -27,6 +27,9 @@ constexpr double kWidthMin = 1.0 / 64;
 // A stream that is let in again may take most of a second to come, so a quicker pace would overshoot.
 constexpr double kWideningPerSecond = 1.5;  // of the width, if all the time is spare
 constexpr double kSpareKept = 0.02;
+// One that was let in during this era or the last is still sending, and shows at once what it costs.
+constexpr Duration kEra = 400ms;
+constexpr double kReopeningPerSecond = 50;
 
 // A crowd that is arriving waits before the streams that are here give way. Ordinary traffic has a third of
 // this share of attaches.
@@ -91,6 +94,11 @@ void Door::review(Duration span) {
   } else if (++strikes_ > strikes_free) {
     narrow(lag);
   }
+  if ((era_ += span) >= kEra) {
+    era_ = {};
+    widest_ = {width_, widest_.front()};
+  }
+  widest_.front() = std::max(widest_.front(), width_);
   lag_low_ = lag > lag_peak_ ? lag : std::min(lag_low_, lag);
   lag_peak_ = std::max(lag_peak_, lag);
   start_ = std::fmod(start_ + width_ * (1 - width_) * to_seconds(span) / to_seconds(kTurn), 1);
@@ -110,7 +118,8 @@ void Door::narrow(Duration lag) {
 
 void Door::widen(Duration span) {
   const double spare_s = std::max(to_seconds(span) * (1 - kSpareKept) - to_seconds(work_ + stalled_), 0.0);
-  width_ = std::min(width_ * (1 + kWideningPerSecond * spare_s), 1.0);
+  const double reopened = std::min(width_ * (1 + kReopeningPerSecond * spare_s), std::ranges::max(widest_));
+  width_ = std::clamp(width_ * (1 + kWideningPerSecond * spare_s), reopened, 1.0);
   attach_share_ = std::min(attach_share_ * (1 + kCrowdWideningPerSecond * spare_s), 1.0);
 }
 

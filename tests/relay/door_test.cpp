@@ -63,11 +63,12 @@ class ModelWorker {
   }
 
   Door door;
+  Duration cost = kCost;
 
  private:
   void serve() {
     Duration work{};
-    for (; work < kStep && !queue_.empty(); work += kCost, queue_.pop_front()) {
+    for (; work < kStep && !queue_.empty(); work += cost, queue_.pop_front()) {
       const auto [stream, arrived] = queue_.front();
       door.note_admitted(stream >= timely_.size());
       if (stream < timely_.size() && now_ - arrived <= 20ms) ++timely_[stream];
@@ -120,6 +121,20 @@ TEST(Door, ShedsNothingWhileTheWorkerSharesItsCoreForAMoment) {
   ModelWorker worker(1);
   const auto stalled = [](Duration since) { return since % 1s < 150ms && since % 4ms < 2ms; };
   EXPECT_EQ(worker.run(0.8 * kStreamsFull, 3s, 0, stalled).shed, 0);
+}
+
+// As while its neighbours on a shared host are busy. No clock shows that as a stall.
+TEST(Door, ANearlyFullWorkerThatIsSlowForAMomentShedsOnlyForThatMoment) {
+  for (const Duration slow : {60ms, 100ms, 200ms}) {
+    ModelWorker worker(1);
+    for (int second = 0; second < 3; ++second) {
+      worker.cost = kCost * 13 / 10;
+      worker.run(0.9 * kStreamsFull, slow);
+      worker.cost = kCost;
+      worker.run(0.9 * kStreamsFull, 200ms);
+      EXPECT_EQ(worker.run(0.9 * kStreamsFull, 800ms - slow).shed, 0) << slow.count();
+    }
+  }
 }
 
 TEST(Door, AWorkerThatHasHalfACoreServesHalfAsMany) {
