@@ -8,6 +8,7 @@
   failover  another relay is killed, and its streams come within 0.8 s while this one serves its own cars.
             They have sessions here already (warm), are only in credentials.csv (listed), or are strangers
   restart   the relay was killed, and its cars all come back within 0.8 s of its next start
+  listed    the memory that each car in credentials.csv adds to an idle relay
   compare   repairs alone, through sidelink, coturn and a bare forwarder with as many cores and threads.
             The rates rise for each until it is full, and its peak is the last at which it delivered 99%
 
@@ -29,7 +30,7 @@ from pathlib import Path
 from typing import Any
 
 from cable import enter_own_namespace
-from relays import Outcome, Relay, run
+from relays import Outcome, Relay, memory_with_list_mb, run
 
 # What a convoy of four sends, counted from the records of `sidelink sim scenarios/site.toml`.
 ROUNDS = {"rounds-per-s": 1.39, "report-share": 0.86}
@@ -166,6 +167,12 @@ class Bench:
                           f"{share(theirs['repairs']):.2%}", busiest(outcome), round(outcome.memory_mb),
                           *checks(outcome))
 
+    def listed(self) -> None:
+        print_heading("relay", "listed cars", "kB for each", "after a restart")
+        for cars, relay in product(self.options.cars, self.relays * self.options.repeats):
+            peaks = zip(memory_with_list_mb(relay, cars), memory_with_list_mb(relay, CARS_PER_STREAM))
+            print_row(relay.name, cars, *(f"{(full - bare) * 1000 / cars:.2f}" for full, bare in peaks))
+
     def forward(self, relay: Relay, shape: str, rate: int) -> tuple[int, int] | None:
         """The packets that it delivered for each second and for each CPU-second, unless it was full."""
         packets, offload = SHAPES[shape]
@@ -202,7 +209,7 @@ class Bench:
 
 PARTS: dict[str, Callable[[Bench], None]] = {
     "cars": Bench.cars, "most": Bench.most, "flood": Bench.flood, "hog": Bench.hog,
-    "failover": Bench.failover, "restart": Bench.restart, "compare": Bench.compare}
+    "failover": Bench.failover, "restart": Bench.restart, "listed": Bench.listed, "compare": Bench.compare}
 
 
 def main() -> None:

@@ -170,6 +170,23 @@ def memory_peak_mb(pid: int) -> float:
     return int(re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[0]) * 1024 / 1e6
 
 
+def memory_with_list_mb(relay: Relay, cars: int) -> list[float]:
+    """The peaks of an idle relay that checks so many listed cars, and of its next run, which reads them."""
+    cores = sorted(os.sched_getaffinity(0))
+    peaks = []
+    with run_folder(BUILD) as folder:
+        options = {"relay": relay.kind, "fleet": folder, "streams": cars // 4, "threads": len(cores)}
+        command = make_fleet(relay, Path(folder), "127.0.0.1", free_ports(2 * SITES),
+                             load_command(options, relay.load))[0]
+        for _ in range(2):
+            with process(command, Path(folder), cores[-relay.cores:]) as pid:
+                time.sleep(KEEPING_S)
+                await_checked_list(pid)
+                time.sleep(KEEPING_S)
+                peaks.append(memory_peak_mb(pid))
+    return peaks
+
+
 def sure_bill(program: Path, folder: Path) -> dict[int, tuple[int, int]] | None:
     """Each car's bytes up and down."""
     query = subprocess.run([program, "ledger", "--format", "csv"], cwd=folder, text=True,

@@ -19,6 +19,7 @@
   X(kRefusedLate, "refused_late", "Repairs not sent because their time had passed") \
   X(kNoRoute, "no_route", "Messages for a car that is not served here, or has no keys for them yet") \
   X(kStale, "stale", "Datagrams that waited too long to be answered") \
+  X(kAttachesDelayed, "attaches_delayed", "Attaches that waited while the relay was behind, and were then read") \
   X(kAttachesShed, "attaches_shed", "Attaches and invitations dropped under load") \
   X(kHandshakesShed, "handshakes_shed", "Handshakes between relays dropped unchecked, as in a flood") \
   X(kGrantsShed, "grants_shed", "Uploads and releases of shed streams that the kernel had not dropped") \

@@ -21,6 +21,7 @@ std::optional<Lobby::Attach> Lobby::take(bool behind, Instant now) {
   Attach first = std::move(waiting_.front());
   waiting_.pop_front();
   first.moment.now = now;
+  counters_.add(Counter::kAttachesDelayed);
   return first;
 }
 

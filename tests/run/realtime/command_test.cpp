@@ -112,6 +112,18 @@ events = [{ at_s = 2, do = "flood", site = 0, for_s = 4, load = 4 }]
   EXPECT_GT(figure("out/summary.json", "/frames/rescued"), 0);
 }
 
+TEST_F(RunCommand, CarsThatArriveWithAFloodWaitInTheLobbyAndEveryPromiseHolds) {
+  write_scenario(R"(
+duration_s = 5
+direct = { burst_loss = 0 }
+convoys = [{ count = 8, receivers = 1, sites = [0], start_s = [1, 1.15], join_s = [0, 0] }]
+events = [{ at_s = 1, do = "flood", site = 0, for_s = 3, load = 4 }]
+)");
+  expect_exit("run s.toml --out out --workers 1", 0);
+  EXPECT_GT(figure("out/counters.json", "/relay.attaches_delayed"), 0);
+  EXPECT_GT(figure("out/summary.json", "/frames/rescued"), 0);
+}
+
 TEST_F(RunCommand, CarsInTheirOwnProcessesAreRepairedThroughHandoffs) {
   write_scenario(R"(
 duration_s = 6
