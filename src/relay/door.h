@@ -111,8 +111,8 @@ class Door {
   double start_ = 0;
   std::array<double, 2> widest_{1, 1};  // in this era and the last
   Duration era_{};                      // how much of it has passed
-  int strikes_ = 0;  // periods in which the queue has not shortened
-  int steps_ = 0;    // by which it has narrowed since that last did
+  int strikes_ = 0;                     // periods in which the queue has not shortened
+  int steps_ = 0;                       // by which it has narrowed since that last did
   // The wait in a full queue goes up and down. So it shortens only by falling below all since its peak.
   Duration lag_peak_{};
   Duration lag_low_{};
