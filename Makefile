@@ -54,7 +54,7 @@ sanitize-programs: build/sanitize/build.ninja $(TEST_TOOLS)
 	@packages/install build test
 	cmake --build --preset sanitize -j $(JOBS) $(ALL_ERRORS)
 
-races: races-programs  ## Run what has threads under ThreadSanitizer
+races: races-programs benchmarks  ## Run what has threads under ThreadSanitizer
 	.ci/races
 
 races-programs: build/races/build.ninja

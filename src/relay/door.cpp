@@ -94,7 +94,8 @@ void Door::review(Duration span) {
   } else if (++strikes_ > strikes_free) {
     narrow(lag);
   }
-  if ((era_ += span) >= kEra) {
+  era_ += span;
+  if (era_ >= kEra) {
     era_ = {};
     widest_ = {width_, widest_.front()};
   }
