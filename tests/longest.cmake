@@ -1,6 +1,9 @@
 # Read by ctest. These take minutes under the sanitizers, so they start first and no core waits for one at the end.
 set_tests_properties(
+  AnyStream.EveryReceiverGetsPastARelayThatLosesRepairsJustAfterTheOthersRestart
   ClosingModel.NoStatementChangesNoTotalFallsAndEveryByteIsBilledOnce
+  KnownBug.AFrameThatIsJustInTimeAfterAStallIsNowAndThenWithheld
+  KnownBug.AViewerOfASlowStreamThatRestartsIntoABlackoutHasItsPathLate
   LedgerModel.NothingAcknowledgedIsEverMissingAndAHealedCityMakesProgress
   LedgerModel.TheSameFromSeed26
   LedgerModel.TheSameFromSeed51
@@ -10,6 +13,7 @@ set_tests_properties(
   LedgerModel.TheSameWhileOperatorsMeddle
   LedgerModel.TheSameWithTwinsQueriesAndMissingSites
   LongOutage.CostsLittleTrafficSparesOtherShardsAndLosesNothing
+  Resuming.AnyRelayThatHealsIsUsedThoughAllHaveLongFailedRepairs
   RtpInput.ACavlcSliceThatIsCutShortIsNotPassed
   SharedChannel.StreamsThatKeepBeginningHoldNoOtherUp
   SharedChannel.TheLedgerHasTheFramesThatWereDueWhileStreamsCameAndWent

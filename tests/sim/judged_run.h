@@ -5,6 +5,7 @@
 
 #include <fstream>
 
+#include "base/parallel.h"
 #include "lab/check/check.h"
 #include "lab/scenario/file.h"
 #include "lab/sim/simulate.h"
@@ -24,11 +25,16 @@ inline check::Judgement judged_run(const Scenario& scenario, unsigned threads = 
   return check::judge(folder / "out", 1).value();
 }
 
-// The judgements of the seeds from the first on.
-inline std::vector<check::Judgement> judged_seeds(Scenario scenario, uint64_t seeds) {
-  std::vector<check::Judgement> judgements;
-  for (scenario.seed = 1; scenario.seed <= seeds; ++scenario.seed)
-    judgements.push_back(judged_run(scenario, 1));
+// The judgements of the seeds from the first on. On one thread, sixty seeds would outlast all other tests.
+inline std::vector<check::Judgement> judged_seeds(const Scenario& scenario, uint64_t seeds) {
+  constexpr size_t kThreads = 4;
+  std::vector<check::Judgement> judgements(seeds);
+  EXPECT_TRUE(for_each_index(seeds, kThreads, [&](size_t index) -> Result<> {
+    Scenario seeded = scenario;
+    seeded.seed = index + 1;
+    judgements[index] = judged_run(seeded, 1);
+    return {};
+  }));
   return judgements;
 }
 
