@@ -382,6 +382,7 @@ class FellowsThatRestarted : public testing::Test {
 // Their new lives have lower counts than those that the mover saw.
 TEST_F(FellowsThatRestarted, AndThenWentBackAndAcknowledgedLeaveNoSureBill) {
   city.split_at(4);
+  city.run_for(10ms);  // or a hello that is still on its way could tell them of the move
   for (const size_t i : {1, 2}) city.put_back(site(i), old, true);
   city.run_for(20s);
   ASSERT_TRUE(city.drives(site(0), 10s));
