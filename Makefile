@@ -11,7 +11,6 @@ ARCH ?= $(NATIVE)
 PACKAGED := $(if $(filter-out $(NATIVE),$(ARCH)),$(ARCH),release)
 ARM64_TESTS := car_tests ledger_tests relay_tests security_tests base_tests wire_tests
 ARM64_MEDIA := Blocks.*:Vp8.*:PlainVp8.*
-TOO_LONG_TO_EMULATE := LedgerModel.*:ClosingModel.*:LongOutage.*:*ForAnHour*
 THREADED := sidelink node_tests library_tests media_tests example_sender example_row_sender example_receiver
 EMULATE_ARM64 := qemu-aarch64 -L $(CURDIR)/build/sysroot-arm64
 
@@ -82,10 +81,8 @@ archive: build/$(PACKAGED)/build.ninja  ## Build an archive for any Linux with g
 image: archive  ## Build that, and a container image of the relay and the console
 	packaging/image build/$(PACKAGED) $(ARCH)
 
-test-arm64: arm64-programs  ## Run the cores' and the codec's tests for ARM64 under emulation
-	{ echo "build/arm64/media_tests $(ARM64_MEDIA) 0 1"; \
-	  for tests in $(ARM64_TESTS); do seq -f "build/arm64/$$tests -$(TOO_LONG_TO_EMULATE) %g 24" 0 23; done; \
-	} | xargs -L 1 -P $(JOBS) .ci/emulated '$(EMULATE_ARM64)'
+test-arm64: benchmarks arm64-programs  ## Run the codec's tests and the cores' short ones for ARM64 under emulation
+	.ci/emulated --emulator '$(EMULATE_ARM64)' --jobs $(JOBS) --whole 'media_tests=$(ARM64_MEDIA)' $(ARM64_TESTS)
 
 stream-arm64: all build/arm64/build.ninja  ## Stream to and from the program for ARM64, under emulation
 	@packages/install test

@@ -145,7 +145,8 @@ TEST_F(FarHomes, AnEntryOfABusyRelayAmong30CostsLittleMoreThanItsOwnBytes) {
   for (size_t round = 0; round < kRounds; ++round, city_->run_for(50ms)) {
     std::vector<LedgerEntry> entries(kRoundEntriesFull);
     for (LedgerEntry& entry : entries) {
-      entry = entry_of(city_->entropy.next() % 400'000, 500'000, 100'000, city_->entropy.next() >> 32);
+      const uint64_t stream = city_->entropy.next() >> 32;
+      entry = entry_of(city_->entropy.next() % 400'000, 500'000, 100'000, stream);
       entry.key.writer = WriterId{city_->entropy.next()};
     }
     city_->submit_unchecked(site(0), entries);
