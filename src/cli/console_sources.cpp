@@ -75,9 +75,7 @@ class Reader {
         return use({layout, reading, rest, kShardThreads});
       });
       if (!verdict) return fail(verdict.error());
-      if (const std::optional<Day> day = verdict->recorded.half_closed) return fail(being_closed(*day));
-      warning = verdict->warning();
-      return {};
+      return verdict->closed_alike().map([&] { warning = verdict->warning(); });
     };
     Lacking lacking(city_);
     return lacking.go_on_without(layout, ask, filter, attempt).map([&] {

@@ -27,20 +27,18 @@ struct Source {
   Lacking lacking{};
 };
 
-// Gives the bill's warning. `keep` gets its lines.
+// Gives the bill's warning. `keep` gets its lines, and any before a call of `begin` do not count.
 Result<std::string> read_once(const Source& source, const Filter& filter, const Grouping& grouping,
-                              const LineSink& keep) {
+                              const std::function<void()>& begin, const LineSink& keep) {
   const auto read = [&](const AskSite& ask) {
+    begin();
     return read_bill_in_slices(source.layout, filter, grouping, ask, keep, source.threads);
   };
   const Result<Verdict> verdict =
       judge_bill(source.witnesses, source.layout, source.ask, filter, read, source.threads);
   if (!verdict) return fail(verdict.error());
   // A backup that overlapped a close has the right totals, and can never be finished.
-  if (const std::optional<Day> day = verdict->left_half_closed(); day && !source.is_file)
-    return verdict->recorded.losses.empty() && verdict->witnessed.empty()
-               ? fail(being_closed(*day))
-               : fail(closed_in_part(*day, verdict->warning()));
+  if (const Result<> alike = verdict->closed_alike(); !alike && !source.is_file) return fail(alike.error());
   return source.doubt.empty() ? verdict->warning() : source.doubt;
 }
 
@@ -51,8 +49,8 @@ Result<int> read_and_use(Source source, const Filter& filter, const Grouping& gr
     return kept = kept.and_then([&] { return read->lines.add(lines); });
   };
   const auto attempt = [&](const Filter& rest) {
-    read.emplace(WholeBill{BillSpool(grouping), {}, rest.left_out});
-    return read_once(source, rest, grouping, keep).map([&](const std::string& warning) {
+    const auto begin = [&] { read.emplace(WholeBill{BillSpool(grouping), {}, rest.left_out}); };
+    return read_once(source, rest, grouping, begin, keep).map([&](const std::string& warning) {
       read->warning = joined(source.lacking.warning(), warning);
     });
   };

@@ -65,6 +65,13 @@ void print_advice(const std::vector<RelayReport>& reports, const wire::City& cit
           raw(report.site));
       continue;
     }
+    if (report.status && report.status->day_files_lacking > 0)
+      fmt::print(
+          "Site {} has damaged or missing files in `days`, which it fetches from the other relays. If none "
+          "has "
+          "them, stop one and run `sidelink ledger restore` on its folder, with those days' archives or a "
+          "backup.\n",
+          raw(report.site));
     if (!report.status || !report.status->disk_failing) continue;
     fmt::print(
         "Site {} cannot use its disk, which may be full. Free space there or mend it, and keep ledger.db.\n",
@@ -196,8 +203,8 @@ bool print_doubts(const Result<Verdict>& verdict, std::FILE* out) {
     fmt::print(out, "No bill of the whole fleet can be read now, since {}\n", verdict.error().message);
     return false;
   }
-  if (const std::optional<Day> day = verdict->recorded.half_closed; day && verdict->warning().empty())
-    fmt::print(out, "For one day, {}\n", ledger::being_closed(*day).message);
+  if (const Result<> alike = verdict->closed_alike(); !alike && verdict->warning().empty())
+    fmt::print(out, "For one day, {}\n", alike.error().message);
   if (const std::string warning = verdict->warning(); !warning.empty())
     fmt::print(out, "{}: {}\n",
                verdict->needs_the_operator()

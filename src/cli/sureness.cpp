@@ -4,7 +4,6 @@
 
 #include "ledger/query/aside.h"
 #include "ledger/query/read.h"
-#include "node/io/clock.h"
 
 namespace sidelink::cli {
 
@@ -13,6 +12,10 @@ using namespace ledger;
 namespace {
 
 constexpr const char* kUnsure = "the ledger cannot be sure: ";
+
+bool knows_a_loss(const Verdict& verdict) {
+  return !verdict.recorded.losses.empty() || !verdict.witnessed.empty();
+}
 
 }  // namespace
 
@@ -25,13 +28,10 @@ std::string Verdict::warning() const {
   return joined(lacking, joined(recorded.warning(), recorded.endless ? unrecorded : witnessed));
 }
 
-// Each shard's figures are right whether or not a running close has reached it. But a day that stays half
-// closed may be one that some shards have forgotten.
-std::optional<Day> Verdict::left_half_closed() const {
-  constexpr auto kCloseLasts = 30min;
-  const bool running = recorded.closing_since && recorded.losses.empty() && witnessed.empty() && archived &&
-                       abs(node::Clock().wall() - *recorded.closing_since) < kCloseLasts;
-  return running ? std::nullopt : recorded.half_closed;
+Result<> Verdict::closed_alike() const {
+  if (!recorded.half_closed) return {};
+  return fail(knows_a_loss(*this) ? closed_in_part(*recorded.half_closed, warning())
+                                  : being_closed(*recorded.half_closed));
 }
 
 // After a loss, a day that is half closed may be one that some shards have forgotten.
@@ -84,13 +84,21 @@ Result<Verdict> judge(const Witnesses& witnesses, const Layout& layout, const As
 Result<Verdict> judge_bill(const Witnesses& witnesses, const Layout& layout, const AskSite& ask,
                            const Filter& filter, const std::function<Result<>(const AskSite&)>& read,
                            size_t threads) {
-  const AskSite at_a_cut = filter.car ? ask : as_of_now(ask);
-  LastBallots steps(ask);
-  const auto reading = [&](const Verdict& before) {
-    return before.archived.and_then([&] { return read(filter.car ? steps.next_step() : at_a_cut); });
-  };
-  return judge(witnesses, layout, at_a_cut, filter, Purpose::kBill, reading, threads,
-               filter.car ? &steps : nullptr);
+  for (std::set<Day> awaited;;) {
+    const AskSite at_a_cut = filter.car ? ask : as_of_now(ask);
+    LastBallots steps(ask);
+    const auto reading = [&](const Verdict& before) {
+      return before.archived.and_then([&] { return read(filter.car ? steps.next_step() : at_a_cut); });
+    };
+    Result<Verdict> verdict = judge(witnesses, layout, at_a_cut, filter, Purpose::kBill, reading, threads,
+                                    filter.car ? &steps : nullptr);
+    const std::optional<Day> day = verdict ? verdict->recorded.half_closed : std::nullopt;
+    if (!day || !layout.asks_at_once || knows_a_loss(*verdict) || !awaited.insert(*day).second)
+      return verdict;
+    const Result<bool> ended = await_close(layout, filter, *day, ask, threads, kFenceLasts);
+    if (!ended) return fail(ended.error());
+    if (!*ended) return verdict;
+  }
 }
 
 }  // namespace sidelink::cli

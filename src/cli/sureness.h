@@ -20,9 +20,10 @@ struct Verdict {
   std::vector<ledger::Row> unrecorded_losses;
 
   std::string warning() const;  // empty only if it is sure
+  // Fails if a day is closed in only some shards, since the others may have forgotten it, and more besides.
+  Result<> closed_alike() const;
   // A backup or a statement outlasts any warning. This fails unless the ledger's rows carry every doubt, and
   // while a loss that no operator has accepted or dated may yet be restored.
-  std::optional<Day> left_half_closed() const;  // by no close that is still running
   Result<> vouched() const;
   // A loss that has its last day leaves lower bounds, but nothing to do.
   bool needs_the_operator() const { return recorded.endless || !archived || !witnessed.empty(); }
@@ -42,7 +43,8 @@ using Reading = std::function<Result<>(const Verdict& before)>;
 Result<Verdict> judge(const Witnesses& witnesses, const ledger::Layout& layout, const ledger::AskSite& ask,
                       ledger::Filter filter, Purpose purpose, const Reading& read = {},
                       size_t threads = ledger::kShardThreads, ledger::LastBallots* steps = nullptr);
-// The same for a bill, which asks as it is told to: as of one cut, or for one car in few round trips.
+// The same for a bill, which asks as it is told to: as of one cut, or for one car in few round trips. After a
+// close that it has had to wait for, `read` is called again, and must start afresh.
 Result<Verdict> judge_bill(const Witnesses& witnesses, const ledger::Layout& layout,
                            const ledger::AskSite& ask, const ledger::Filter& filter,
                            const std::function<Result<>(const ledger::AskSite&)>& read,

@@ -71,12 +71,23 @@ TEST_F(Fence, PackedEntriesThatTheirDigestDoesNotProveAreReadAgain) {
   EXPECT_EQ(bill().billed.up, 400);
 }
 
-TEST_F(Fence, ADayThatSomeShardsLackMayBeOneOfARunningCloseOnlyUntilItHasAnArchive) {
-  const WallTime began{day(2)};
-  ASSERT_TRUE(close_days(layout_, kShard, std::array{day(0)}, city_.entropy, city_.ask(), began).value());
-  EXPECT_EQ(read_doubts(layout_, {}, city_.ask()).value().closing_since, began);
-  ASSERT_TRUE(mark_archived(layout_, kShard, std::array{day(0)}, city_.ask()));
-  EXPECT_EQ(read_doubts(layout_, {}, city_.ask()).value().closing_since, WallTime{});
+TEST_F(Fence, ADayThatSomeShardsLackIsWaitedForOnlyWhileMoreOfThemCloseIt) {
+  const auto close_shard = [&](Shard shard) {
+    ASSERT_TRUE(close_days(layout_, shard, std::array{day(0)}, city_.entropy, city_.ask()).value());
+  };
+  const Filter four{.left_out = ~ShardSet(0b1111)};
+  close_shard(0);
+  EXPECT_EQ(read_doubts(layout_, four, city_.ask()).value().half_closed, day(0));
+  EXPECT_FALSE(await_close(layout_, four, day(0), city_.ask(), 1, 0s).value());
+
+  // With no patience, the first look that finds nothing new is the last.
+  Shard next = 3;
+  const AskSite while_closing = [&](SiteId home, const Question& question) {
+    if (question.shard == next) close_shard(next--);
+    return city_.ask()(home, question);
+  };
+  EXPECT_TRUE(await_close(layout_, four, day(0), while_closing, 1, 0s).value());
+  EXPECT_EQ(read_doubts(layout_, four, city_.ask()).value().half_closed, std::nullopt);
 }
 
 TEST_F(Fence, IsWaitedOutByABillOverTheNetwork) {

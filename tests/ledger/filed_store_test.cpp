@@ -8,7 +8,7 @@
 #include "ledger/closing_city.h"
 #include "ledger/drawn_days.h"
 #include "ledger/open_store.h"
-#include "ledger/sqlite/ledger_file.h"
+#include "ledger/sqlite/writer.h"
 #include "ledger/whole_reads.h"
 #include "support/scratch_folder.h"
 
@@ -145,19 +145,31 @@ class TwoFiledDays : public testing::Test {
                                  .want = Question::Want::kStated});
   }
 
-  void let_it_give_up_the_shard() {
-    ASSERT_TRUE(comes_true([&] { return store().damaged(); }));
-    store().replace_damaged_file();
-    ASSERT_TRUE(comes_true([&] { return store().membership().record.held.any(); }));
+  Result<> scan(const DrawnDay& drawn) {
+    return store().scan(packed_ranges(kDrawnShard, drawn.label.day()), [](const Row&) {});
   }
-  // It is as a lost disk for that one shard, and has lost nothing else.
-  void expect_to_give_up_the_first() {
-    ASSERT_NO_FATAL_FAILURE(let_it_give_up_the_shard());
-    restart_after([] {});
-    EXPECT_EQ(~store().membership().record.held, ShardSet().set(kDrawnShard));
-    EXPECT_EQ(store().day_files(kDrawnShard, {}, kNoDay).value(), std::vector{days_[1].label});
+  void await_lacking(const std::vector<DayLabel>& files) {
+    ASSERT_TRUE(comes_true([&] { return store().lacking_files() == files; }));
+  }
+  // That day's rows cannot be read, and it has lost nothing else.
+  void expect_to_lack_the_first() {
+    for (int life = 0; life < 2; ++life) {
+      if (life > 0) restart_after([] {});
+      const uint64_t generation = store().generation();
+      EXPECT_FALSE(scan(days_[0]));
+      ASSERT_NO_FATAL_FAILURE(await_lacking({days_[0].label}));
+      EXPECT_FALSE(store().damaged());
+      EXPECT_EQ(store().generation(), generation);
+      EXPECT_TRUE(store().membership().record.held.all());
+      EXPECT_EQ(store().day_files(kDrawnShard, {}, kNoDay).value(), std::vector{days_[1].label});
+      EXPECT_TRUE(scan(days_[1]));
+      EXPECT_TRUE(store().save(some_rows(10)));
+    }
     EXPECT_FALSE(fs::exists(folder_ / "damaged-1.db"));
     ASSERT_TRUE(store().save_day(days_[0].file));
+    EXPECT_THAT(store().lacking_files(), testing::IsEmpty());
+    EXPECT_EQ(lines().value().files.size(), 2);
+    EXPECT_TRUE(comes_true([&] { return scan(days_[0]).has_value(); }));
     EXPECT_EQ(rows_in(store()), before_);
   }
 
@@ -167,30 +179,85 @@ class TwoFiledDays : public testing::Test {
   std::vector<Row> before_;
 };
 
-TEST_F(TwoFiledDays, AFileThatABillFindsAlteredIsGivenUpAlone) {
+TEST_F(TwoFiledDays, AFileThatABillFindsAlteredCostsOnlyItsDay) {
   overwrite(path_of(days_[0]), 1200, "altered");
-  const Result<Answer> answer = lines();
-  ASSERT_TRUE(!answer || std::ranges::count(answer->files, days_[0].label) == 0);
-  expect_to_give_up_the_first();
+  ASSERT_FALSE(lines());
+  ASSERT_NO_FATAL_FAILURE(await_lacking({days_[0].label}));
+  fs::remove(path_of(days_[0]));
+  expect_to_lack_the_first();
 }
 
-TEST_F(TwoFiledDays, SoIsOneThatOnlyTheScrubReads) {
+TEST_F(TwoFiledDays, SoDoesOneThatOnlyTheScrubReads) {
   overwrite(path_of(days_[0]), days_[0].file.size() - 7, "altered");
-  expect_to_give_up_the_first();
+  ASSERT_NO_FATAL_FAILURE(await_lacking({days_[0].label}));
+  expect_to_lack_the_first();
 }
 
-TEST_F(TwoFiledDays, SoIsOneThatIsMissingAtTheStart) {
+TEST_F(TwoFiledDays, SoDoesOneThatIsMissingAtTheStart) {
   restart_after([&] { fs::remove(path_of(days_[0])); });
-  EXPECT_FALSE(store().scan(kEverything, [](const Row&) {}));
-  expect_to_give_up_the_first();
+  ASSERT_NO_FATAL_FAILURE(await_lacking({days_[0].label}));
+  expect_to_lack_the_first();
 }
 
-TEST_F(TwoFiledDays, AllThatAreCutShortAreGivenUpTogether) {
+TEST_F(TwoFiledDays, AllThatAreCutShortAreFoundTogether) {
   restart_after([&] {
     for (const DrawnDay& drawn : days_) fs::resize_file(path_of(drawn), 0);
   });
-  ASSERT_NO_FATAL_FAILURE(let_it_give_up_the_shard());
+  ASSERT_NO_FATAL_FAILURE(await_lacking({days_[0].label, days_[1].label}));
   EXPECT_EQ(files_of(store()), 0);
+}
+
+TEST_F(TwoFiledDays, AMissingFileFailsOnlyTheJobsThatNeedIt) {
+  restart_after([&] { fs::remove(path_of(days_[0])); });
+  const KeyRange first = packed_ranges(kDrawnShard, day(0)).front();
+  const std::vector<StoreJob> jobs{
+      {.kind = StoreJob::Kind::kSave, .rows = some_rows(20)},
+      {.kind = StoreJob::Kind::kCopy, .rows = days_[0].rows},
+      {.kind = StoreJob::Kind::kList, .listing = {first, Level::kEntry, SIZE_MAX}},
+      {.kind = StoreJob::Kind::kCopy, .rows = days_[1].rows},
+      {.kind = StoreJob::Kind::kList, .listing = {first, Level::kDay, SIZE_MAX}}};
+  store_.reset();
+  const std::vector<StoreOutcome> outcomes = Writer(folder_ / "ledger.db", {}).perform(jobs);
+  for (size_t i = 0; i < jobs.size(); ++i) {
+    EXPECT_EQ(outcomes[i].lacks_file, i == 1 || i == 2) << i;
+    EXPECT_NE(outcomes[i].ok, outcomes[i].lacks_file) << i;
+  }
+  EXPECT_EQ(outcomes[4].page.summaries.at(0).digest, days_[0].label.digests.front());
+  store_.emplace(folder_.path());
+  ASSERT_TRUE(store().save_day(days_[0].file));
+  std::ranges::copy(some_rows(20), std::back_inserter(before_));
+  normalize(before_);
+  EXPECT_EQ(rows_in(store()), before_);
+}
+
+TEST_F(TwoFiledDays, OnlyAPartOfAMissingFileDoesNotTakeItsPlace) {
+  restart_after([&] { fs::remove(path_of(days_[0])); });
+  EXPECT_FALSE(
+      store().save_day(pack_day(kDrawnShard, days_[0].proposal.id(), std::span(days_[0].rows).first(3))));
+  EXPECT_FALSE(scan(days_[0]));
+}
+
+TEST_F(TwoFiledDays, ABadDraftIsDroppedSinceNoOtherHomeNeedHaveIt) {
+  const DrawnDay draft(day(2), 3, 20);
+  ASSERT_TRUE(store().save_day(draft.file));
+  restart_after([&] { fs::remove(path_of(draft)); });
+  ASSERT_TRUE(comes_true([&] { return scan(draft).has_value(); }));
+  EXPECT_THAT(store().lacking_files(), testing::IsEmpty());
+  EXPECT_EQ(rows_in(store()), before_);
+}
+
+TEST_F(TwoFiledDays, ARestoreMendsTheFilesThatItsBackupHasAndKeepsTheLedger) {
+  const ScratchFolder backups;
+  ASSERT_TRUE(write_backup(backups / "first.db", [&](const RowSink& take) {
+    return take({days_[0].ballot()}).and_then([&] { return take(days_[0].rows); });
+  }));
+  restart_after([&] {
+    fs::remove_all(folder_ / "days");
+    EXPECT_EQ(restore_all(backups / "first.db", folder_.path()).value().set_aside, std::nullopt);
+  });
+  EXPECT_TRUE(store().membership().record.held.all());
+  EXPECT_EQ(rows_in(store(), packed_ranges(kDrawnShard, day(0))), days_[0].rows);
+  await_lacking({days_[1].label});
 }
 
 TEST_F(TwoFiledDays, ALedgerThatIsLostTakesInTheSoundFilesThatAreLeft) {

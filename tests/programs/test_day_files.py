@@ -2,6 +2,8 @@
 
 import shutil
 import signal
+import time
+from collections.abc import Callable
 from pathlib import Path
 
 from fleet import FleetTest, until
@@ -32,6 +34,40 @@ class FromTheLastRelease(FleetTest):
         for name, by in BILLS.items():
             bill = self.sidelink("ledger", "--format=csv", f"--by={by}")
             self.assertEqual(bill, (CLOSED / name).read_text())
+
+    def restart_without(self, gone: Callable[[int], list[Path]]) -> None:
+        until("each relay has the files", lambda: all(len(self.files(site)) == FILES for site in range(3)))
+        for relay in self.relays:
+            relay.stop(signal.SIGKILL)
+        for site, relay in enumerate(self.relays):
+            for file in gone(site):
+                (self.folder / f"data/relay-{site}/days" / file).unlink()
+            relay.start()
+
+    def expect_to_heal(self) -> None:
+        until("all are ready", lambda: all(len(self.files(site)) == FILES and relay.ready()
+                                           for site, relay in enumerate(self.relays)))
+        self.expect_the_released_bills()
+        self.sidelink("status")
+        self.assertEqual(list(self.folder.glob("data/*/damaged-*.db")), [])
+
+    def test_each_relay_lacks_files_and_only_one_has_each(self) -> None:
+        self.restart_without(lambda site: [file for index, file in enumerate(sorted(self.files(site)))
+                                           if index % 3 != site])
+        self.expect_to_heal()
+
+    def test_files_that_no_relay_has_cost_only_their_days_until_one_relay_is_restored(self) -> None:
+        self.sidelink("ledger", "backup", "all.db")
+        self.restart_without(lambda site: list(self.files(site)))
+        until("all say so", lambda: all(f"lacks {FILES} of" in relay.call("GET", "/ready")[1]
+                                        for relay in self.relays))
+        self.assertIn("missing files in `days`", self.sidelink("status", expect=1))
+        self.sidelink("ledger", expect=1)
+        self.billed(f"--from={time.strftime('%Y-%m-%d', time.gmtime(time.time() + 9 * 86400))}")
+        self.relays[0].stop()
+        self.sidelink("ledger", "restore", "all.db", "--site=0", "--data=data/relay-0")
+        self.relays[0].start()
+        self.expect_to_heal()
 
     def test_they_become_files_and_one_that_is_damaged_is_fetched_again(self) -> None:
         until("each relay has the files", lambda: all(len(self.files(site)) == FILES for site in range(3)))

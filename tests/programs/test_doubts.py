@@ -44,6 +44,23 @@ class DoubtTest(DisasterFleet):
         self.sidelink("ledger", "doubt", f"--until={date(1)}")
         self.lower_bound("--car=2", f"--day={date(0)}", self.machine("new"))
 
+    def test_a_day_that_is_half_closed_is_the_only_sign_of_a_rollback(self) -> None:
+        self.found(sites=7, cars=2)
+        self.stop_relays()
+        self.start_relays_on(1)
+        for site in range(3):
+            self.running[site].stop()
+        self.sidelink("ledger", "close", date(0), expect=1)
+        for site in range(3, 7):
+            self.running[site].stop()
+        shutil.copytree(self.folder / "data", self.folder / "snapshot")
+        self.start_relays_on(1)
+        self.drive(0)
+        self.stop_relays(lose_disks=True)
+        (self.folder / "snapshot").rename(self.folder / "data")
+        self.start_relays_on(1)
+        self.assertEqual(self.sidelink("ledger", self.machine("new"), expect=1), "")
+
     def test_a_closers_slow_clock_lets_no_day_escape_the_operators_word(self) -> None:
         self.found(sites=1, cars=2)
         self.stop_relays()

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <thread>
+
 #include "ledger/query/read.h"
 #include "ledger/query/sections.h"
 
@@ -80,11 +82,7 @@ Result<Doubts> read_with_doubts(const Layout& layout, const Filter& filter, cons
   };
 
   Doubts doubts;
-  struct Closing {
-    size_t shards = 0;
-    WallTime since = WallTime::max();  // or none, if the day has an archive
-  };
-  std::map<Day, Closing> closings;
+  std::map<Day, size_t> shards_closed;
   std::mutex mutex;
   const auto read_after = [&](Shard shard) -> Result<> {
     const Result<ClosedDays> days = read_closed_days(layout, shard, ask);
@@ -100,12 +98,8 @@ Result<Doubts> read_with_doubts(const Layout& layout, const Filter& filter, cons
       for (const auto& [day, more] : *twice) doubts.closed_twice[day] += more;
       doubts.unsettled.add(std::move(*unsettled));
       doubts.unsettled.add(stated_unsettled(losses.rows(), filter));
-      for (const Proposal& each : days->standing(filter.day_first, filter.day_last)) {
-        const bool archived = days->state(each.day).stage == CloseStage::kArchived;
-        Closing& closing = closings[each.day];
-        closing = {closing.shards + 1,
-                   std::min(closing.since, archived ? WallTime{} : each.manifest.value_or(Manifest{}).made)};
-      }
+      for (const Proposal& each : days->standing(filter.day_first, filter.day_last))
+        ++shards_closed[each.day];
       for (const Loss& loss : losses.all()) {
         if (before[shard].made_up.contains(loss) ||
             !losses.touches(loss, before[shard].days, filter.day_first, filter.day_last))
@@ -120,13 +114,33 @@ Result<Doubts> read_with_doubts(const Layout& layout, const Filter& filter, cons
       .and_then(read_bill)
       .and_then([&] { return for_each_shard(filter, threads, read_after); })
       .map([&] {
-        for (const auto& [day, closing] : closings) {
-          if (filter.car || closing.shards + filter.left_out.count() >= kShards) continue;
-          doubts.half_closed = doubts.half_closed.value_or(day);
-          doubts.closing_since = std::min(closing.since, doubts.closing_since.value_or(closing.since));
+        for (const auto& [day, shards] : shards_closed) {
+          if (!filter.car && shards + filter.left_out.count() < kShards)
+            doubts.half_closed = doubts.half_closed.value_or(day);
         }
         return std::move(doubts);
       });
+}
+
+Result<bool> await_close(const Layout& layout, Filter filter, Day day, const AskSite& ask, size_t threads,
+                         Duration patience) {
+  constexpr int kLooksInPatience = 20;
+  auto advanced = std::chrono::steady_clock::now();
+  for (;; std::this_thread::sleep_for(patience / kLooksInPatience)) {
+    const auto began = std::chrono::steady_clock::now();
+    ShardSet done = filter.left_out;
+    const auto read = [&](Shard shard) {
+      return read_closed_days(layout, shard, ask).map([&](const ClosedDays& days) {
+        return ShardSet().set(shard, days.closed(day));
+      });
+    };
+    const Result<> looked =
+        gather_shards(filter, threads, read, [&](const ShardSet& closed) { done |= closed; });
+    if (!looked) return fail(looked.error());
+    if (done.all()) return true;
+    if (std::exchange(filter.left_out, done) != done) advanced = std::chrono::steady_clock::now();
+    if (began - advanced >= patience) return false;
+  }
 }
 
 }  // namespace sidelink::ledger

@@ -20,8 +20,6 @@ struct Doubts {
   // Days with a second statement that gives other bytes, and how many more those are.
   std::map<Day, int64_t> closed_twice;
   std::optional<Day> half_closed;  // the first of its days that is closed in only some shards
-  // When the first close of such a day began. It is long ago if one has an archive, and so was closed in all.
-  std::optional<WallTime> closing_since;
 
   std::string warning() const;  // empty if the figures are exact
 };
@@ -29,5 +27,11 @@ struct Doubts {
 // Calls `read_bill`, which is to read that filter's bill, and gives the doubts about what it read.
 Result<Doubts> read_with_doubts(const Layout& layout, const Filter& filter, const AskSite& ask,
                                 size_t threads, const std::function<Result<>()>& read_bill);
+
+// Nothing tells a day that a close has yet to reach in some shards from one that they have forgotten. So a
+// bill waits for the close to end, and is then read again. This gives false if no more of the filter's shards
+// have had the day closed for that long.
+Result<bool> await_close(const Layout& layout, Filter filter, Day day, const AskSite& ask, size_t threads,
+                         Duration patience);
 
 }  // namespace sidelink::ledger

@@ -349,8 +349,9 @@ bool Context::collect() {
   const Waiting waiting = std::move(waiting_.front());
   waiting_.pop_front();
   rows_waiting_ -= waiting.weight;
-  if (!outcome->ok) ++counters.store_failures;
-  if (!outcome->ok || now >= waiting.late_from) failing_until_ = now + kFailureLasts;
+  const bool failed = !outcome->ok && !outcome->lacks_file;
+  if (failed) ++counters.store_failures;
+  if (failed || now >= waiting.late_from) failing_until_ = now + kFailureLasts;
   // Read after the poll: an outcome from the empty file that replaced a damaged one must not be believed.
   if (waiting.next && store_.generation() == generation_) waiting.next(*outcome);
   return true;

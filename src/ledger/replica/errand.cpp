@@ -47,10 +47,11 @@ Result<> fetch_files(const Errand& errand, Store& store, const AskSite& ask, con
   }
   std::ranges::reverse(lacking);
   const FileSink save = [&](StreamId /*statement*/, Bytes file) -> Result<bool> {
-    const size_t bytes = file.size();
-    if (Result<> saved = store.save_day(std::move(file)); !saved) return fail(saved.error());
-    note(bytes);
-    return true;
+    const Result<> saved = store.save_day(file);
+    if (saved) note(file.size());
+    // The source may not know yet that one of its files is bad.
+    if (!saved && !DayFile::view(file).and_then(&DayFile::check)) return false;
+    return saved.map([] { return true; });
   };
   return get_files(errand.source, errand.shard, lacking, ask, save, kBytesAtOnce);
 }

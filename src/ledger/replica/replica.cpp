@@ -367,6 +367,7 @@ void Replica::review() {
   mover_.review();
   carrier_.review();
   replace_file_if_safe();
+  mender_.review(store_.lacking_files());
   for (auto& [site, unpacker] : unpackers_) unpacker.forget_old(context_.now);
   roster_.note_silences();
   recovery_.note_missed(roster_.left_out());

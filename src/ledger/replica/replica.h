@@ -11,6 +11,7 @@
 #include "ledger/query/query.h"
 #include "ledger/replica/acceptor.h"
 #include "ledger/replica/carrier.h"
+#include "ledger/replica/mender.h"
 #include "ledger/replica/mover.h"
 
 namespace sidelink::ledger {
@@ -130,6 +131,7 @@ class Replica {
   Recovery recovery_;
   Mover mover_;
   Carrier carrier_;
+  Mender mender_{context_, roster_};
   std::map<SiteId, Vote> votes_;                    // only while outcomes are being collected
   std::set<std::pair<Shard, SiteId>> turned_away_;  // by a seal, and to be told where the shard goes
   std::map<SiteId, WriteUnpacker> unpackers_;

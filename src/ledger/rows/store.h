@@ -59,11 +59,13 @@ struct StoreJob {
   std::vector<Row> outbox;
   std::optional<uint64_t> generation{};  // if given, a membership is not written to a later one's file
   std::optional<DayFile> day{};          // only within a store that keeps files: one to take in
+  std::optional<DayLabel> bad_draft{};   // likewise: one to drop, unless its statement is decided by then
 };
 
 struct StoreOutcome {
   bool ok = false;  // for a write: it is synced
   Page page;
+  bool lacks_file = false;  // it failed only for want of a day's file, and the disk is sound
 };
 
 using RowVisitor = std::function<void(const Row&)>;
@@ -114,6 +116,9 @@ class Store : public RowSource {
   virtual Result<> save_copied(std::vector<Row> rows) { return save(std::move(rows)); }  // as a job of kCopy
   // The same for the rows of a day's file, which it checks first.
   virtual Result<> save_day(Bytes file);
+  // The files that are damaged or missing, ascending. Their rows still count as held, and whatever needs them
+  // fails until save_day() is given a sound copy. day_files() leaves them out. Any thread may call it.
+  virtual std::vector<DayLabel> lacking_files() const { return {}; }
 
   // As it was when the file was last opened. It is empty while there is none to use.
   virtual Membership membership() const = 0;

@@ -12,17 +12,15 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kMisread = "the disk failed a read";
 constexpr std::string_view kCannot = "it cannot be read for now";
 
 tl::unexpected<Error> failure_to_read() {
   if (errno == ENOENT || errno == ENOTDIR || errno == EISDIR) return fail("it is missing");
-  return errno == EIO ? fail("{}", kMisread) : fail("{}: {}", kCannot, last_error());
+  return errno == EIO ? fail("the disk failed a read") : fail("{}: {}", kCannot, last_error());
 }
 
 }  // namespace
 
-bool is_misread(const Error& error) { return error.message == kMisread; }
 bool is_want_of_means(const Error& error) { return error.message.starts_with(kCannot); }
 
 Result<DayFile> open_day_file(const fs::path& path) {

@@ -34,7 +34,6 @@ class DayFolder {
 Result<DayFile> open_day_file(const std::filesystem::path& path);
 
 // Such an error of a file says nothing about what is in it.
-bool is_misread(const Error& error);
 bool is_want_of_means(const Error& error);  // of descriptors, memory or rights
 
 }  // namespace sidelink::ledger

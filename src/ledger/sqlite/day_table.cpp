@@ -67,7 +67,6 @@ void DayTable::expect(const DayLabel& label, const Result<>& read) {
   if (read) return;
   const std::string what = fmt::format("{}: {}", folder_.path_of(label).string(), read.error().message);
   open_.reset();
-  if (is_misread(read.error())) throw DatabaseError(SQLITE_IOERR_READ, what, true);
   if (is_want_of_means(read.error())) throw DatabaseError(SQLITE_CANTOPEN, what);
   throw DayFileDamaged(label, what);
 }
@@ -78,10 +77,12 @@ const DayFile& DayTable::open(const DayLabel& label) {
   return open_.value();
 }
 
-void DayTable::check(const DayLabel& label) {
+const DayFile& DayTable::open_anew(const DayLabel& label) {
   open_.reset();
-  expect(label, open(label).check());
+  return open(label);
 }
+
+void DayTable::check(const DayLabel& label) { expect(label, open_anew(label).check()); }
 
 std::vector<Row> DayTable::rows(const KeyRange& range, size_t limit) {
   std::vector<Row> found;

@@ -1,7 +1,8 @@
 // The table that says which days' files belong to a ledger file, and the rows that are in them.
 //
 // A file is synced before the table names it, and deleted only after a commit that no longer does. So a crash
-// can leave a file too many, and a file that is named and missing is damage.
+// can leave a file too many. One that is named and cannot be read stays named: its rows never pass for
+// absent.
 #pragma once
 
 #include "ledger/rows/store.h"
@@ -25,8 +26,9 @@ class DayTable {
   const DayFolder& folder() const { return folder_; }
   std::vector<DayLabel> labels(Shard shard, Day first = {}, Day last = kNoDay);  // ascending
   std::optional<DayLabel> find(Shard shard, StreamId statement);
-  const DayFile& open(const DayLabel& label);  // until the next call
-  void check(const DayLabel& label);           // every byte
+  const DayFile& open(const DayLabel& label);       // until the next call
+  const DayFile& open_anew(const DayLabel& label);  // a sound copy may have taken its place
+  void check(const DayLabel& label);                // every byte
 
   // The first so many rows in the range.
   std::vector<Row> rows(const KeyRange& range, size_t limit);

@@ -18,6 +18,8 @@ constexpr int kNiceness = 10;
 constexpr Duration kRoundInterval = 250ms;
 constexpr Duration kAfterWrite = 1s;  // more rows of the statement are likely to follow
 constexpr Duration kAfterFailure = 30s;
+constexpr Duration kLackingCheckedEvery =
+    5s;  // the disk may read again, or somebody may have put a copy there
 
 // 100 GB are read in 12 days.
 constexpr uint64_t kScrubBytesPerSecond = 100'000;
@@ -28,8 +30,8 @@ constexpr uint64_t kDiskSharesOfWhichOneStaysFree = 20;
 
 }  // namespace
 
-Filer::Filer(StoreFile& file, const fs::path& folder, const FleetMark& fleet, Adopt adopt)
-    : file_(file), folder_(Folder::file_in(folder)), fleet_(fleet), adopt_(std::move(adopt)) {
+Filer::Filer(StoreFile& file, const fs::path& folder, const FleetMark& fleet, Write write)
+    : file_(file), folder_(Folder::file_in(folder)), fleet_(fleet), write_(std::move(write)) {
   due_.fill(Clock::now());
   scrub_shard_ = static_cast<Shard>(SystemEntropy().next());  // a round takes longer than some relays run
   thread_ = std::thread([this] { run(); });
@@ -52,9 +54,25 @@ void Filer::note_written(const ShardSet& shards) {
   }
 }
 
-void Filer::check_soon(Shard shard, StreamId statement) {
+std::vector<DayLabel> Filer::lacking() const {
   const std::scoped_lock lock(mutex_);
-  if (std::ranges::count(doubted_, std::pair(shard, statement)) == 0) doubted_.emplace_back(shard, statement);
+  std::vector<DayLabel> labels;
+  labels.reserve(lacking_.size());
+  for (const auto& [key, label] : lacking_) labels.push_back(label);
+  return labels;
+}
+
+bool Filer::lacks(const DayLabel& label) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = lacking_.find({label.shard, label.statement});
+  return found != lacking_.end() && found->second == label;
+}
+
+Result<> Filer::adopt(const DayFile& file) {
+  return write_({.kind = StoreJob::Kind::kCopy, .day = file}).map([&] {
+    const std::scoped_lock lock(mutex_);
+    lacking_.erase({file.label().shard, file.label().statement});
+  });
 }
 
 Result<> Filer::save(Bytes file) {
@@ -65,9 +83,10 @@ Result<> Filer::save(Bytes file) {
   mark_day_file(file, fleet_);
   return DayFile::of(std::move(file)).and_then([&](const DayFile& marked) {
     std::unique_lock lock(writing_[marked.label().shard]);
+    if (lacks(marked.label())) DayFolder::set_aside(folder_.path_of(marked.label()));
     const Result<> written = folder_.write(marked);
     lock.unlock();
-    return written.and_then([&] { return adopt_(marked); });
+    return written.and_then([&] { return adopt(marked); });
   });
 }
 
@@ -75,18 +94,32 @@ void Filer::run() {
   run_in_background("ledger-days", kNiceness);
   let_this_thread_wait_for_quota();
   Clock::time_point scrub_due = Clock::now() + kScrubGapMin;
+  Clock::time_point lacking_due = Clock::now();
   std::unique_lock lock(mutex_);
   for (; !stopping_; wake_.wait_for(lock, kRoundInterval, [&] { return stopping_.load(); })) {
-    const auto doubted = std::exchange(doubted_, {});
     lock.unlock();
-    if (std::exchange(generation_, file_.generation()) != generation_) {
-      stock_due_.set();
-      note_written(~ShardSet());
-    }
-    for (const auto& [shard, statement] : doubted) check(shard, statement);
-    for (size_t shard = 0; shard < kShards && !stopping_; ++shard) look_after(shard);
+    if (std::exchange(generation_, file_.generation()) != generation_) take_stock_soon();
+    const bool was_whole = lacking().empty();
+    for (const auto& [shard, statement] : file_.take_doubted()) check(shard, statement);
     if (Clock::now() >= scrub_due) scrub_due = Clock::now() + scrub_one();
+    if (was_whole && !lacking().empty()) take_stock_soon();  // files seldom go alone
+    if (Clock::now() >= lacking_due) {
+      check_lacking();
+      lacking_due = Clock::now() + kLackingCheckedEvery;
+    }
+    for (size_t shard = 0; shard < kShards && !stopping_; ++shard) look_after(shard);
     lock.lock();
+  }
+}
+
+void Filer::take_stock_soon() {
+  stock_due_.set();
+  note_written(~ShardSet());
+}
+
+void Filer::check_lacking() {
+  for (const DayLabel& label : lacking()) {
+    if (!stopping_) check(label.shard, label.statement);
   }
 }
 
@@ -130,7 +163,7 @@ Result<> Filer::take_stock(Shard shard) {
     if (!sound || are_of_two_fleets(file->fleet(), fleet_) || folder_.path_of(file->label()) != path)
       continue;
     // A crash may have come before its name was synced.
-    if (Result<> taken = folder_.sync(file->label()).and_then([&] { return adopt_(*file); }); !taken)
+    if (Result<> taken = folder_.sync(file->label()).and_then([&] { return adopt(*file); }); !taken)
       return taken;
   }
   stock_due_.reset(shard);
@@ -167,20 +200,35 @@ bool Filer::has_room_for(uint64_t bytes) const {
                       bytes + std::min(kFreeBytesEnough, space.capacity / kDiskSharesOfWhichOneStaysFree);
 }
 
-// The store hears of what a read throws. The long part is tried outside one first, where it holds nobody up.
+// The file is read outside the store's own reads, where it holds nobody up.
 void Filer::check(Shard shard, StreamId statement) {
   std::optional<DayLabel> label;
-  const auto find = [&](LedgerFile& file, bool) { label = file.files().find(shard, statement); };
-  if (!file_.read(find) || !label ||
-      folder_.open(*label).and_then([](const DayFile& file) { return file.check(); }))
+  if (!file_.read([&](LedgerFile& file, bool) { label = file.files().find(shard, statement); })) return;
+  const Result<> sound =
+      label ? folder_.open(*label).and_then([](const DayFile& file) { return file.check(); }) : Result<>();
+  if (sound) {
+    const std::scoped_lock lock(mutex_);
+    lacking_.erase({shard, statement});
     return;
-  const Result<> read = file_.read([&](LedgerFile& file, bool again) {
-    find(file, again);
-    if (label) file.files().check(*label);
-  });
-  if (read) return;
-  if (std::exchange(failure_, read.error().message) != failure_) spdlog::error("{}", failure_);
-  check_soon(shard, statement);
+  }
+  if (is_want_of_means(sound.error()) || lacks(*label)) return;
+  bool named = false;
+  bool decided = false;
+  const auto look_again = [&](LedgerFile& file, bool) {
+    named = file.files().find(shard, statement) == label;
+    decided = file.is_decided(*label);
+  };
+  if (!file_.read(look_again) || !named) return;
+  spdlog::error(
+      "{}: {}; {}", folder_.path_of(*label).string(), sound.error().message,
+      decided ? "it is being fetched from the other relays" : "it was only a draft, and is dropped");
+  if (!decided) {
+    // It may have been decided meanwhile.
+    if (write_({.kind = StoreJob::Kind::kCopy, .bad_draft = label})) file_.doubt(shard, statement);
+    return;
+  }
+  const std::scoped_lock lock(mutex_);
+  lacking_[{shard, statement}] = *label;
 }
 
 // Gives how long to rest.

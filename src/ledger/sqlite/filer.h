@@ -3,12 +3,15 @@
 //   what it finds                              what it does
 //   rows of a decided statement, all there     packs them into a file. That converts every earlier format
 //   a sound file that the ledger does not name takes it in, so a ledger that is rebuilt fetches little
-//   a file that is named, and missing or bad   tells the store, which has it fetched again
+//   a file that is named, and missing or bad   lists it as lacking, so that it is fetched again
+//   the same, of an undecided statement        drops it, since no other home need have it. The ballot's
+//                                              manifest would show that a statement is missing
 //
 // Each of these is safe to stop at any point, and is taken up again at the next start.
 #pragma once
 
 #include <condition_variable>
+#include <map>
 #include <thread>
 
 #include "ledger/sqlite/store_file.h"
@@ -17,17 +20,17 @@ namespace sidelink::ledger {
 
 class Filer {
  public:
-  // It blocks until the ledger names the file, which is synced by then.
-  using Adopt = std::function<Result<>(const DayFile&)>;
+  using Write = std::function<Result<>(StoreJob)>;  // it blocks until that is synced
 
-  Filer(StoreFile& file, const std::filesystem::path& folder, const FleetMark& fleet, Adopt adopt);
+  Filer(StoreFile& file, const std::filesystem::path& folder, const FleetMark& fleet, Write write);
   ~Filer() { stop(); }
   void stop();
 
   // These are for any thread.
   Result<> save(Bytes file);  // as Store::save_day()
   void note_written(const ShardSet& shards);
-  void check_soon(Shard shard, StreamId statement);
+  std::vector<DayLabel> lacking() const;  // as Store::lacking_files()
+  bool lacks(const DayLabel& label) const;
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -38,13 +41,16 @@ class Filer {
   Result<> convert(Shard shard);
   Result<> convert(Shard shard, const Proposal& statement);
   bool has_room_for(uint64_t bytes) const;
+  Result<> adopt(const DayFile& file);
   void check(Shard shard, StreamId statement);
+  void check_lacking();
+  void take_stock_soon();
   Duration scrub_one();
 
   StoreFile& file_;
   const DayFolder folder_;
   const FleetMark fleet_;
-  const Adopt adopt_;
+  const Write write_;
   std::array<std::mutex, kShards> writing_;  // in that shard's folder
 
   uint64_t generation_ = file_.generation();
@@ -53,10 +59,10 @@ class Filer {
   StreamId scrubbed_{};  // the last in that shard
   std::string failure_;  // the last one logged
 
-  std::mutex mutex_;  // guards the rest
+  mutable std::mutex mutex_;  // guards the rest
   std::condition_variable wake_;
   std::array<std::optional<Clock::time_point>, kShards> due_;
-  std::vector<std::pair<Shard, StreamId>> doubted_;
+  std::map<std::pair<Shard, StreamId>, DayLabel> lacking_;
   std::atomic<bool> stopping_ = false;
   std::thread thread_;
 };

@@ -135,37 +135,21 @@ void LedgerFile::adopt(const DayFile& file, bool just_written) {
   std::vector<Row> others = unfiled_rows(label.shard, label.statement);
   closed_.erase(others);
   if (const std::optional<DayLabel> held = files_.find(label.shard, label.statement); held && held != label) {
-    for (const KeyRange& range : packed_ranges(label.shard, label.day()))
-      std::ranges::move(files_.rows(range, SIZE_MAX), std::back_inserter(others));
+    try {
+      for (const KeyRange& range : packed_ranges(label.shard, label.day()))
+        std::ranges::move(files_.rows(range, SIZE_MAX), std::back_inserter(others));
+    } catch (const DayFileDamaged& error) {
+      if (error.label != held || label.weight < held->weight) throw;
+    }
     normalize(others);
   }
   files_.add(file, just_written);
   merge(others);
 }
 
-bool LedgerFile::give_up_files(const DayLabel& damaged) {
-  Transaction transaction(database_);
-  Membership known = membership();
-  for (size_t shard = 0; shard < kShards; ++shard) {
-    std::vector<DayLabel> lost = files_.labels(shard);
-    std::erase_if(lost, [&](const DayLabel& label) {
-      const Result<DayFile> file = files_.folder().open(label);
-      return label != damaged && (file || is_want_of_means(file.error()));
-    });
-    if (lost.empty()) continue;
-    const std::vector<Proposal> decided = closed_days(shard).decided();
-    for (const DayLabel& label : lost) {
-      const auto statement = std::ranges::find(decided, label.statement, &Proposal::id);
-      if (statement != decided.end() && !statement->manifest) return false;
-      files_.remove(shard, label.statement);
-    }
-    known.record.held.reset(shard);
-    known.record.filled.reset(shard);
-    known.record.lives.clear();
-  }
-  set_membership(known);
-  transaction.commit();
-  return true;
+bool LedgerFile::is_decided(const DayLabel& label) {
+  const std::vector<Proposal> decided = closed_days(label.shard).decided(label.day(), label.day());
+  return std::ranges::count(decided, label.statement, &Proposal::id) > 0;
 }
 
 ClosedDays LedgerFile::closed_days(Shard shard) {

@@ -33,11 +33,10 @@ class LedgerFile {
   EntryTable& entries() { return entries_; }
   void merge_some_runs();
   // The same for the rows of a file that has been checked. It is copied into days/ unless a sound copy is
-  // there. One that the caller has just written or synced there is not read again.
+  // there. One that the caller has just written or synced there is not read again. It takes the place of a
+  // damaged file of its statement, unless that weighed more.
   void adopt(const DayFile& file, bool just_written = false);
-  // Gives up that file and any that are missing, and records that their shards must catch up again. It does
-  // nothing, and gives false, if the loss of one might not show in a bill.
-  bool give_up_files(const DayLabel& damaged);
+  bool is_decided(const DayLabel& label);
   DayTable& files() { return files_; }
   // The decided statements of which some rows are in no file.
   std::vector<Proposal> unfiled_statements(Shard shard);

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/file.h"
+#include "ledger/query/day_lines.h"
 #include "ledger/query/losses.h"
 #include "ledger/query/manifests.h"
 #include "ledger/query/progress.h"
@@ -61,6 +62,40 @@ Result<> restore_files(const Backup& source, Shard shard, LedgerFile& target, Re
   return {};
 }
 
+// Says whether `work` met no damage.
+bool survives(const std::function<void()>& work) {
+  try {
+    work();
+    return true;
+  } catch (const DatabaseError& error) {
+    if (!error.damaged()) throw;
+    return false;
+  }
+}
+
+Result<std::vector<Row>> rows_of(const Backup& backup, const DayLabel& label) {
+  std::vector<Row> rows;
+  const auto keep = [&](const Row& row) {
+    if (to_entry_key(row.key).stream == label.statement) rows.push_back(row);
+  };
+  return backup.scan(packed_ranges(label.shard, label.day()), keep).map([&] { return std::move(rows); });
+}
+
+// The relay's bad files, of which the backup has the rows. Any others wait for another backup, or another
+// relay.
+Result<> mend_files(const Backup& source, Shard shard, LedgerFile& target) {
+  for (const DayLabel& label : target.files().labels(shard)) {
+    if (source.day_file(shard, label.statement) || survives([&] { target.files().check(label); })) continue;
+    const Result<std::vector<Row>> rows = rows_of(source, label);
+    if (!rows) return fail(rows.error());
+    if (rows->empty()) continue;
+    Bytes file = pack_day(shard, label.statement, *rows);
+    mark_day_file(file, target.fleet());
+    target.adopt(DayFile::of(std::move(file)).value());
+  }
+  return {};
+}
+
 // In one transaction, so that no day is ever closed here without its statement.
 Result<> restore_shard(const Backup& source, Shard shard, const fs::path& path, LedgerFile& target,
                        bool foreign, bool may_be_foreign, Restored& restored) {
@@ -68,6 +103,7 @@ Result<> restore_shard(const Backup& source, Shard shard, const fs::path& path, 
   if (!manifests) return fail(manifests.error());
   Transaction transaction(target.database());
   target.merge(*manifests);
+  if (Result<> mended = mend_files(source, shard, target); !mended) return mended;
   if (Result<> copied = restore_files(source, shard, target, restored); !copied) return copied;
   const absl::Cleanup show_files = [&] { source.file().files().hidden = false; };
   source.file().files().hidden = true;
@@ -95,24 +131,13 @@ Result<> restore_shard(const Backup& source, Shard shard, const fs::path& path, 
   return scanned.and_then(flush).map([&] { transaction.commit(); });
 }
 
-// Says whether `work` met no damage.
-bool survives(const std::function<void()>& work) {
-  try {
-    work();
-    return true;
-  } catch (const DatabaseError& error) {
-    if (!error.damaged()) throw;
-    return false;
-  }
-}
-
 bool is_sound(const fs::path& path) {
   return survives([&] {
     LedgerFile file(path, Database::Access::kWrite);
     file.membership();
     file.outbox();
     file.read_log([](uint64_t, std::span<const Row>) {});
-    scrub_all(file);
+    scrub_all(file, {.left_out = ~ShardSet()});  // a bad day's file is no fault of the ledger's
     // SQLite would otherwise look at a page's free space only when it writes there.
     if (file.database().value_of("SELECT count(*) FROM pragma_quick_check WHERE quick_check != 'ok'") > 0)
       throw_damaged("its pages do not add up");
@@ -168,13 +193,10 @@ bool take_over_files(LedgerFile& file, Shard shard, const Backup& backup, Ledger
       target.adopt(file.files().open(label));
       continue;
     }
-    std::vector<Row> rows;
-    const Result<> read = backup.scan(packed_ranges(shard, label.day()), [&](const Row& row) {
-      if (to_entry_key(row.key).stream == label.statement) rows.push_back(row);
-    });
-    whole &= read && digest_of(rows) ==
+    const Result<std::vector<Row>> rows = rows_of(backup, label);
+    whole &= rows && digest_of(*rows) ==
                          std::reduce(label.digests.begin(), label.digests.end(), uint64_t{0}, std::bit_xor());
-    target.merge(rows);
+    if (rows) target.merge(*rows);
   }
   return whole;
 }

@@ -48,9 +48,8 @@ class SqliteStore final : public Store {
   Result<> open() {
     return file_.open().map([&] {
       outbox_ = file_.take_outbox();
-      filer_.emplace(file_, options_.folder, options_.fleet, [this](const DayFile& day) {
-        return save({.kind = StoreJob::Kind::kCopy, .day = day});
-      });
+      filer_.emplace(file_, options_.folder, options_.fleet,
+                     [this](StoreJob job) { return save(std::move(job)); });
       thread_ = std::thread([this] { run(); });
     });
   }
@@ -67,9 +66,8 @@ class SqliteStore final : public Store {
   }
   Result<std::vector<DayLabel>> day_files(Shard shard, Day first, Day last) const override;
   Result<DayFile> day_file(Shard shard, StreamId statement) const override;
-  void doubt_day_file(Shard shard, StreamId statement) const override {
-    filer_.value().check_soon(shard, statement);
-  }
+  void doubt_day_file(Shard shard, StreamId statement) const override { file_.doubt(shard, statement); }
+  std::vector<DayLabel> lacking_files() const override { return filer_.value().lacking(); }
   Membership membership() const override { return file_.membership(); }
   std::vector<Row> take_outbox() override { return std::exchange(outbox_, {}); }
   uint64_t generation() const override { return file_.generation(); }
@@ -139,14 +137,17 @@ void SqliteStore::submit(StoreJob job, Instant /*now*/) {
 Result<std::vector<DayLabel>> SqliteStore::day_files(Shard shard, Day first, Day last) const {
   std::vector<DayLabel> labels;
   return file_.read([&](LedgerFile& file, bool) { labels = file.files().labels(shard, first, last); })
-      .map([&] { return std::move(labels); });
+      .map([&] {
+        std::erase_if(labels, [&](const DayLabel& label) { return filer_.value().lacks(label); });
+        return std::move(labels);
+      });
 }
 
 Result<DayFile> SqliteStore::day_file(Shard shard, StreamId statement) const {
   std::optional<DayFile> found;
   const auto open = [&](LedgerFile& file, bool) {
     if (const std::optional<DayLabel> label = file.files().find(shard, statement))
-      found = file.files().open(*label);
+      found = file.files().open_anew(*label);
   };
   return file_.read(open).and_then(
       [&] { return found ? std::move(*found) : RowSource::day_file(shard, statement); });

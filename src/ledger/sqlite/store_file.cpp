@@ -34,13 +34,21 @@ StoreFile::StoreFile(const std::filesystem::path& folder, std::string vfs, Durat
 StoreFile::Trouble StoreFile::trouble_of(const DatabaseError& error) {
   if (dynamic_cast<const FileChanged*>(&error) != nullptr) return Trouble::kChange;
   if (const auto* day = dynamic_cast<const DayFileDamaged*>(&error)) {
-    const std::scoped_lock lock(mutex_);
-    damaged_day_ = day->label;
-  } else if (error.damaged()) {
-    damaged_itself_ = true;
+    doubt(day->label.shard, day->label.statement);
+    return Trouble::kNone;
   }
   if (error.damaged()) return Trouble::kDamage;
   return error.misread() ? Trouble::kMisread : Trouble::kNone;
+}
+
+void StoreFile::doubt(Shard shard, StreamId statement) {
+  const std::scoped_lock lock(mutex_);
+  doubted_.emplace(shard, statement);
+}
+
+std::set<std::pair<Shard, StreamId>> StoreFile::take_doubted() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(doubted_, {});
 }
 
 // With a damaged file or a full disk the relay still starts, for its repairs.
@@ -109,6 +117,7 @@ void StoreFile::open_writer() {
     rewrite_log(file_, vfs_);
     synced_ = false;
     writer_.emplace(file_, vfs_, fleet_);
+    writer_->on_bad_file = [this](const DayLabel& label) { doubt(label.shard, label.statement); };
     if (!unseen_ && writer_->commits() < commits_) throw FileChanged("it has had fewer commits");
     if (unseen_) adopt(writer_->membership(), writer_->commits());
   } catch (const DatabaseError&) {
@@ -215,39 +224,12 @@ void StoreFile::close() {
 // The replica has known since the damage was found that this disk holds nothing.
 void StoreFile::set_aside() {
   const std::scoped_lock lock(file_mutex_);
-  if (set_day_aside()) return;
   const Result<std::filesystem::path> aside = folder_->set_file_aside();
   if (!aside) return log_once(aside.error().message);
   log_once(fmt::format("{} is now {}, and is being rebuilt from the other relays", file_.string(),
                        aside->string()));
   commits_ = 0;
-  unseen_ = changed_ = damaged_ = damaged_itself_ = false;
-}
-
-// Says whether that was enough, or may yet be.
-bool StoreFile::set_day_aside() {
-  std::unique_lock lock(mutex_);
-  const std::optional<DayLabel> day = damaged_day_;
-  lock.unlock();
-  if (!day || damaged_itself_ || retry_at_) return false;
-  try {
-    rewrite_log(file_, vfs_);
-    LedgerFile file(file_, Database::Access::kWrite, vfs_, fleet_);
-    damaged_itself_ = !file.give_up_files(*day);
-  } catch (const DatabaseError& error) {
-    damaged_itself_ = error.damaged();
-    if (!damaged_itself_) return true;
-  }
-  lock.lock();
-  damaged_day_.reset();
-  lock.unlock();
-  if (damaged_itself_) return false;
-  const DayFolder days(file_);
-  DayFolder::set_aside(days.path_of(*day));
-  log_once(fmt::format("{} is set aside, and is being fetched from the other relays",
-                       days.path_of(*day).string()));
-  damaged_ = false;
-  return true;
+  unseen_ = changed_ = damaged_ = false;
 }
 
 void StoreFile::log_once(const std::string& news) {

@@ -4,10 +4,10 @@
 //   the disk is full, or fails      jobs fail, and each batch tries again
 //   a sync fails                    it is opened anew, which writes all of SQLite's log again
 //   it reads wrong twice            it is given up as damaged, and set aside once the replica allows
-//   so does a closed day's file     the same, but only that file is set aside
 //   reads keep failing              the same, but it is taken back if it opens again first
 //   it is deleted or put back       it is opened anew, as a disk that holds nothing for sure
 //   it is another fleet's           it is never used
+//   a closed day's file is bad      only what needs that file fails; filer.h has the rest
 //
 // The generation rises whenever the file is given up, and whenever one is opened that the replica has not
 // seen.
@@ -15,6 +15,7 @@
 
 #include <atomic>
 #include <mutex>
+#include <set>
 #include <shared_mutex>
 
 #include "ledger/sqlite/folder.h"
@@ -44,6 +45,9 @@ class StoreFile {
   uint64_t generation() const { return generation_; }
   uint64_t commits() const { return commits_; }
   bool damaged() const { return damaged_; }
+  // The statements whose files have failed a read.
+  void doubt(Shard shard, StreamId statement);
+  std::set<std::pair<Shard, StreamId>> take_doubted();
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -58,7 +62,6 @@ class StoreFile {
   void handle(Trouble trouble, const std::string& cause);
   void give_up();
   void set_aside();
-  bool set_day_aside();
   void keep_log_short();
   void log_once(const std::string& news);
   std::unique_ptr<LedgerFile> take_reader();
@@ -81,7 +84,6 @@ class StoreFile {
   std::atomic<uint64_t> generation_ = 0;
   std::atomic<uint64_t> commits_ = 0;
   std::atomic<bool> damaged_ = false;
-  std::atomic<bool> damaged_itself_ = false;  // and not only a day's file
   std::atomic<bool> readable_ = false;
   std::atomic<Trouble> found_by_reader_ = Trouble::kNone;
 
@@ -91,7 +93,7 @@ class StoreFile {
 
   mutable std::mutex mutex_;  // guards the rest, and is never held across I/O
   Membership membership_;
-  std::optional<DayLabel> damaged_day_;
+  std::set<std::pair<Shard, StreamId>> doubted_;
   // A query asks hundreds of questions, and opening the file costs more than most answers.
   std::vector<std::unique_ptr<LedgerFile>> idle_readers_;
 };

@@ -41,7 +41,16 @@ struct Batch {
   bool copies = false;
   bool changes_outbox = false;
   std::vector<const DayFile*> days;
+  std::vector<DayLabel> bad_drafts;
 };
+
+bool writes_in_day_of(const StoreJob& job, const DayLabel& file) {
+  const auto is_in_it = [&](Shard shard, Day day) { return shard == file.shard && day == file.day(); };
+  return (job.day && is_in_it(job.day->label().shard, job.day->label().day())) ||
+         std::ranges::any_of(job.rows, [&](const Row& row) {
+           return is_packed(row.key.section()) && is_in_it(row.key.shard(), row.key.day());
+         });
+}
 
 Batch::Batch(std::span<const StoreJob> jobs) {
   for (const StoreJob& job : jobs) {
@@ -51,6 +60,7 @@ Batch::Batch(std::span<const StoreJob> jobs) {
     }
     copies |= job.kind == StoreJob::Kind::kCopy;
     if (job.day) days.push_back(&*job.day);
+    if (job.bad_draft) bad_drafts.push_back(*job.bad_draft);
     changes_outbox |= !job.outbox.empty();
     if (job.kind == StoreJob::Kind::kRemember) membership = &job.membership;
     if (job.kind == StoreJob::Kind::kList && job.listing.level <= Level::kCar)
@@ -133,17 +143,34 @@ ShardSet Writer::due_folds(size_t rows_max) const {
 
 std::vector<StoreOutcome> Writer::perform(std::span<const StoreJob> jobs) {
   live_.set_time(time_now());
-  on_own_log([&] { write(jobs); });
-  std::vector<StoreOutcome> outcomes;
+  std::vector<StoreOutcome> outcomes(jobs.size(), {.ok = true});
+  write_what_can_be(jobs, outcomes);
   const Transaction snapshot(file_.database());
   file_.expect_commits(commits_);
-  for (const StoreJob& job : jobs) {
-    StoreOutcome& outcome = outcomes.emplace_back(StoreOutcome{true});
-    if (job.kind == StoreJob::Kind::kRecall)
-      outcome.page.rows = file_.outbox(job.listing.range, job.listing.limit);
+  for (size_t i = 0; i < jobs.size(); ++i) {
+    if (jobs[i].kind == StoreJob::Kind::kRecall)
+      outcomes[i].page.rows = file_.outbox(jobs[i].listing.range, jobs[i].listing.limit);
   }
   list_all(jobs, outcomes);
   return outcomes;
+}
+
+void Writer::write_what_can_be(std::span<const StoreJob> jobs, std::span<StoreOutcome> outcomes) {
+  for (std::vector<StoreJob> rest;; jobs = rest) {
+    try {
+      return on_own_log([&] { write(jobs); });
+    } catch (const DayFileDamaged& error) {
+      on_bad_file(error.label);
+      const auto needs_it = [&](const StoreJob& job) { return writes_in_day_of(job, error.label); };
+      if (std::ranges::none_of(jobs, needs_it)) throw;
+      if (rest.empty()) rest.assign(jobs.begin(), jobs.end());
+      for (size_t i = 0; i < rest.size(); ++i) {
+        if (!needs_it(rest[i])) continue;
+        rest[i] = {};
+        outcomes[i] = {.lacks_file = true};
+      }
+    }
+  }
 }
 
 // Catching up is mostly listings of live rows, and those of different shards have nothing in common.
@@ -161,7 +188,14 @@ void Writer::list_all(std::span<const StoreJob> jobs, std::span<StoreOutcome> ou
   std::atomic<size_t> next = 0;
   const auto work = [&](LedgerFile& file) {
     for (size_t share = next++; share < shares.size(); share = next++) {
-      for (const size_t i : shares[share]) outcomes[i].page = list(file, jobs[i].listing);
+      for (const size_t i : shares[share]) {
+        try {
+          outcomes[i].page = list(file, jobs[i].listing);
+        } catch (const DayFileDamaged& error) {
+          on_bad_file(error.label);
+          outcomes[i] = {.lacks_file = true};
+        }
+      }
     }
   };
   const size_t threads = rows < kRowsWorthThreads ? 1 : std::min(shares.size(), kThreads);
@@ -222,7 +256,7 @@ void Writer::write(std::span<const StoreJob> jobs) {
   }
   // The first batch always commits, so that no job succeeds on a disk that cannot be written.
   if (synced_ && !batch.changes_outbox && batch.rows_logged == 0 && folds.none() && batch.merged.empty() &&
-      batch.days.empty() && batch.membership == nullptr)
+      batch.days.empty() && batch.bad_drafts.empty() && batch.membership == nullptr)
     return;
   normalize(batch.merged);
   absl::Cleanup unless_committed = [&] {
@@ -246,6 +280,9 @@ void Writer::write(std::span<const StoreJob> jobs) {
   }
   file_.merge(batch.merged);
   for (const DayFile* day : batch.days) file_.adopt(*day, true);
+  for (const DayLabel& draft : batch.bad_drafts) {
+    if (!file_.is_decided(draft)) file_.files().remove(draft.shard, draft.statement);
+  }
   if (folds.any()) file_.drop_log_before(first_logged_outside(folds));
   transaction.commit();
   std::move(unless_committed).Cancel();
@@ -271,9 +308,13 @@ void Writer::sweep() {
   const Clock::time_point began = Clock::now();
   Transaction transaction(file_.database());
   while (sweeper_.has_work() && Clock::now() < began + kSweepTime) {
-    const std::vector<Row> rows = sweeper_.step();
-    live_.note_changed_in_tables(rows);
-    file_.erase(rows);
+    try {
+      const std::vector<Row> rows = sweeper_.step();
+      live_.note_changed_in_tables(rows);
+      file_.erase(rows);
+    } catch (const DayFileDamaged& error) {
+      on_bad_file(error.label);  // the shard is swept again once the file is back
+    }
   }
   transaction.commit();
   const Clock::time_point ended = Clock::now();

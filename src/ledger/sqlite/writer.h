@@ -38,6 +38,9 @@ class Writer {
   }
   bool sweeping() const { return sweeper_.has_work(); }
 
+  // A day's file that cannot be read fails only the jobs that need it. This is told, on any thread.
+  std::function<void(const DayLabel&)> on_bad_file = [](const DayLabel&) {};
+
  private:
   using Clock = std::chrono::steady_clock;
 
@@ -54,6 +57,7 @@ class Writer {
   Page list(LedgerFile& file, const Listing& listing);
   void list_all(std::span<const StoreJob> jobs, std::span<StoreOutcome> outcomes);
   void write(std::span<const StoreJob> jobs);
+  void write_what_can_be(std::span<const StoreJob> jobs, std::span<StoreOutcome> outcomes);
   void on_own_log(const std::function<void()>& work);
   void tidy();
   void give_room_back();

@@ -90,6 +90,9 @@ Result<> RelayService::readiness() const {
     return fail("catching up; it votes in {} of {} shards, and is fetching closed days",
                 ledger.shards_caught_up + ledger.shards_voting_early, ledger.shards);
   if (!ledger.ready()) return fail("catching up");
+  if (const std::vector<ledger::DayLabel> files = store_->lacking_files(); !files.empty())
+    return fail("it lacks {} of its closed days' files, such as one of {}", files.size(),
+                ledger::to_string(files.front().day()));
   if (ledger.shards_stalled > 0)
     return fail("its cars' bytes cannot be saved in {} shards, whose homes make no majority",
                 ledger.shards_stalled);
@@ -132,6 +135,7 @@ RelayStatus RelayService::status() const {
           .moving = ledger.moving,
           .disk_failing = ledger.counters.store_failures > before.store_failures || !store_->timely(),
           .file_damaged = store_->damaged(),
+          .day_files_lacking = store_->lacking_files().size(),
           .shards_without_majority = ledger.shards_without_majority,
           .missing = numbers_of(ledger.missing),
           .past_cover = ledger.past_cover,

@@ -71,6 +71,7 @@ struct RelayStatus {
   bool moving = false;
   bool disk_failing = false;
   bool file_damaged = false;
+  uint64_t day_files_lacking = 0;
   uint64_t shards_without_majority = 0;   // too few of their homes are in its reach
   std::vector<uint16_t> missing;          // the sites without which it cannot catch up
   bool past_cover = false;                // with theirs, more disks would be lost than the ledger covers
@@ -90,14 +91,12 @@ struct RelayStatus {
   double query_cpu_s = 0;     // of the threads that answer queries, since it started
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RelayStatus, trouble, version, cars_by_version, cars_expiring,
-                                                city_version, city_digest, city_records, reload_error,
-                                                uptime_s, time_s, cars, streams, peers, peers_reachable,
-                                                shards, shards_caught_up, entries_waiting, moving,
-                                                disk_failing, file_damaged, shards_without_majority,
-                                                cars_counted, missing, past_cover, shards_stranded, twins,
-                                                datagrams_per_s, cpu_share, hold_ms_p99, resident_bytes,
-                                                cars_by_settings, settings_rank, editions, has_limits, month,
-                                                car_twins, recent, admitted_share, cores_busy, query_cpu_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
+    RelayStatus, trouble, version, cars_by_version, cars_expiring, city_version, city_digest, city_records,
+    reload_error, uptime_s, time_s, cars, streams, peers, peers_reachable, shards, shards_caught_up,
+    entries_waiting, moving, disk_failing, file_damaged, shards_without_majority, cars_counted, missing,
+    past_cover, shards_stranded, twins, datagrams_per_s, cpu_share, hold_ms_p99, resident_bytes,
+    cars_by_settings, settings_rank, editions, has_limits, month, car_twins, recent, admitted_share,
+    cores_busy, query_cpu_s, day_files_lacking)
 
 }  // namespace sidelink::node
