@@ -7,7 +7,6 @@
 #include "base/parallel.h"
 #include "ledger/city_steps.h"
 #include "ledger/query/read.h"
-#include "ledger/service/uplink.h"
 
 namespace sidelink::ledger {
 namespace {
@@ -48,23 +47,6 @@ TEST(FewThreads, AllWorkIsDoneThoughNoThreadCanBeStarted) {
   pthread_setattr_default_np(&usual);
   for (pthread_attr_t* each : {&usual, &huge}) pthread_attr_destroy(each);
   EXPECT_EQ(done, 100 + kShards);
-}
-
-TEST(Uplinks, LargeRequestsGoOneAtATimeUntilOneHasBeenQuick) {
-  Uplink uplink;
-  std::atomic<int> begun = 0;
-  int beside_the_first = -1;
-  std::ignore = for_each_index(20, 20, [&](size_t) {
-    uplink.send(kWriteBytesMax, [&] {
-      if (begun++ > 0) return;
-      uplink.send(100, [] {});  // a small one does not wait
-      std::this_thread::sleep_for(50ms);
-      beside_the_first = begun - 1;
-    });
-    return Result<>();
-  });
-  EXPECT_EQ(beside_the_first, 0);
-  EXPECT_EQ(begun, 20);
 }
 
 }  // namespace

@@ -204,7 +204,7 @@ class QueryClient::Session {
       return http.Post(kBatchPath, batch, kBodyType);
     };
     Result<std::string> reply;
-    uplink_.send(batch.size(), [&] { reply = call(id, post); });
+    uplink_.send(batch.size(), [&] { return (reply = call(id, post)).has_value(); });
     Result<std::vector<Result<std::string>>> parts = reply.and_then(decode_parts);
     if (!parts) return {questions.size(), fail(parts.error())};
     return std::move(*parts);

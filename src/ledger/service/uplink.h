@@ -15,8 +15,8 @@ class Uplink {
  public:
   static constexpr size_t kLargeBytes = 8 << 10;  // a smaller request never waits
 
-  // Calls `request` once there is room for that many bytes.
-  void send(size_t bytes, const std::function<void()>& request);
+  // Calls `request` once there is room for that many bytes. It says whether they got through.
+  void send(size_t bytes, const std::function<bool()>& request);
   size_t room() const;  // no request should be larger
 
  private:
@@ -24,8 +24,12 @@ class Uplink {
 
   mutable std::mutex mutex_;
   std::condition_variable freed_;
-  size_t room_ = kRoomMin;  // grows while requests that fill it are quick, and is halved by a slow one
+  size_t room_ = kRoomMin;  // grows with what gets through quickly, and is halved by a slow request
   size_t under_way_ = 0;
+  // Only bytes that both left and got through since then say what the link carries. One request can be quick
+  // while others wait.
+  std::chrono::steady_clock::time_point counted_since_;
+  size_t counted_ = 0;
 };
 
 }  // namespace sidelink::ledger
