@@ -160,11 +160,11 @@ class TwoFiledDays : public testing::Test {
       ASSERT_NO_FATAL_FAILURE(await_lacking({days_[0].label}));
       EXPECT_FALSE(store().damaged());
       EXPECT_EQ(store().generation(), generation);
-      EXPECT_TRUE(store().membership().record.held.all());
       EXPECT_EQ(store().day_files(kDrawnShard, {}, kNoDay).value(), std::vector{days_[1].label});
       EXPECT_TRUE(scan(days_[1]));
       EXPECT_TRUE(store().save(some_rows(10)));
     }
+    EXPECT_TRUE(store().membership().record.held.all());
     EXPECT_FALSE(fs::exists(folder_ / "damaged-1.db"));
     ASSERT_TRUE(store().save_day(days_[0].file));
     EXPECT_THAT(store().lacking_files(), testing::IsEmpty());
