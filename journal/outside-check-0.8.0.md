@@ -300,3 +300,73 @@ The case had held once on the ledger's branch, and 0.7.0 held it once beside oth
 
 **Not run on the last build:** specs-3, 4, 5 and 7, operator-14, tools-12, the growth from three, and about 230 kept cases of other areas. specs-7, a close over a slow uplink, has had no verdict since closes began to send files.
 **Not run at all:** `--upload`, Grafana, several machines and ARM64. Erasure is not built.
+
+# The fourth check
+
+Again the checker wrote none of the code. It ran all the kept cases on one build for the first time, and then checked [the release's last build](#the-last-build-of-the-fourth-check).
+The first build was **35a9f257**, with five cases at a time on eight shared cores, while the machine's load was 80 to 350. It gave **no wrong answer and lost no data**. It showed one stoppage that is new since 0.7.0.
+
+## All the kept cases on 35a9f257
+
+Of the 321, 306 held at their first run. These are the other 15.
+
+| case | what happened | among the known issues then |
+| --- | --- | --- |
+| specs-7 | **A close over an uplink of 1 Mbit/s gave up** after 80 s, with 2 of 256 shards done, and left its day without a sure bill. 0.7.0 held the case at the same load. | no |
+| epochs-8 | **2 of 17 bills gave up** while shards moved. They were unsure, and not wrong. | yes, without a test |
+| keys-10 | Under a flood of attaches, 2 of 8 cars had no path within 6 s, where one is allowed. The load was 350. | no |
+| fleet-5 | Some of its 100 relays gave no status, at a load of 250. Those that did had the right city file, and the bill grew. | no |
+| K4, J35 | They fail as in every release: a lasting GNSS error picks the next lane, and a source that falls below its floor passes the cap (11.7%). | no; the requirements state both limits |
+| connectors-4, clients-5 (two scripts) | They had too few pictures for a verdict. | |
+| workers-8 | Our copy gave the generator an old option. With that mended, it held. | yes |
+| tools-12, changes-12, suspects-7 | They mix members of two releases, which the new wire refuses, so they have no verdict. They hold with this release in both roles, which shows little. | |
+| specs-5 | Its camera is withheld as frozen, as in 0.7.0, so it has no verdict. | |
+| operator-14 | It was not run, for want of a package of this build. | |
+
+## Issue 80, point by point
+
+These runs are of 35a9f257 too.
+
+| point | what was run | result |
+| --- | --- | --- |
+| 1. Late pictures | platforms-2, also with `stall`; platforms-3, also with `slow` | They and their controls hold. |
+| 2. `chgrp` | platforms-1 | It and its control hold. |
+| 3. Bills behind IPv6 | platforms-4 | It and its control hold. |
+| 4. `reconcile` | platforms-7 | It and its control hold. The new forms of dates and files, and health checks, were not tried. |
+| a quota of CPU | platforms-5 | It and its control hold. Find 6 of that folder has no script, and was not tried. |
+| 5. The worst drivers | the users' trial `unseen_misses.py` | With a viewer refused, the ledger says that 21% of the time had no view, where 0.7.0 said 0.66% of frames. A car with a dead camera is not ready. |
+| | the same with a dead camera or a deaf radio for 25 s, and then a sound stream | The ledger has all 38 s that were wanted, with the right cause. **It has them only after that next stream:** until then it said 5 s of 30, and 15 of 60. Our script wanted 25 s lost for the deaf car and got 21, which fits the frames that cellular rescued for it. |
+| 6. A listener without keys | A packet socket recorded three drives of two cars, and one of two others. | No address, position, part of a key file or five bytes of an offer were common to the drives. With 0.7.0 all four were. An offer with a fix has **273 bytes, where it had 272.** The time to join was not measured. |
+| 7. Stoppages | Three and four relays lost power after `site set`, and the two new sites were late. | Acknowledgements and sure bills went on. **Narrower forms of both stoppages are still open,** as `KnownBugOfLateSites` and `KnownBugOfMoves`. The hung disk was not tried on real processes. |
+| | the timer, killed six times; suspects-14; `status` after two lost disks | The first days were closed, the case held, and a restore is advised before `doubt`. |
+| 8. Resends that are off | read only | `OnceRule.NothingIsResentWhileResendsAreOff` tests it. |
+| 9. The report | The reports of seeds 12300000112, 142 and 154 were read in Chromium. | They name C-V2X and slews, and the sentences that were read are whole. The demo was left to the project's own tests in a browser. |
+
+Those three seeds break promise 5 on C-V2X, as they did in 0.7.0, with clauses that the known issues list. Seed 12300000134 now passes.
+The listener's script failed three times, on runs of bytes in watched streams. They were the generated frames' sizes, which follow from the car's number, and then a random byte beside a constant. It now uses the drawn road, and asks that a run recur.
+
+## Released data
+
+The project's tests open files that releases wrote in formats 1 to 6 and 8. We also read each with the shipped command, beside the bill that its own release printed.
+Formats 2, 4, 5, 6 and 8 are equal in every field. Format 3 has the same total, and gives its sites to one adjustment. Format 1 has the same counts, and bills 0.5% more, since unbilled downlinks are no longer subtracted. 0.7.0 gives those same two totals.
+
+Five relays and nine driving cars of 0.7.0 then followed the changelog's five steps, and nothing else. All 35 bills meanwhile were sure, and none fell or lacked an acknowledged byte.
+A closed day and the backup read as before. **Each car's last bill equals the carrier's count,** which was 1,534,104 bytes in all.
+
+## Under faults, on 35a9f257
+
+| what | result |
+| --- | --- |
+| `paths/load.py`, seed 880107, harsh | It held through 175 faults and handoffs, with no late blank, and billed every byte. |
+| `epochs/load.py`, seed 4103 | It held, and billed every byte. |
+| 3,400 generated cars, seed 4102 | No total fell, and every car was billed its own count. |
+| Conversion, growth from three and the timer, seed 41 | They held. |
+| Conversion, closes, backups and restores, seed 4101 | No bill was wrong. **One missing day file on each relay still stopped all shards,** as was listed. After `days` was lost everywhere, a restore gave sure bills. |
+
+## Two changes to the lab that nobody had read
+
+**Under `sim`, day files travel in no time.** No rule is looser. But no simulated home lacks its closed days for long, no fault comes in the middle of a transfer, and files put no load on the backhaul.
+So the search says nothing about those. The ledger's model tests them with transfers of a minute, and so do our runs on real processes. Nor does `sim` have a command's uplink, which is where specs-7 failed.
+
+**Generated frames with `built_in` claim the built-in codec.** So senders presume them decoded on a crowded channel, as they do the real encoder's. The checker still fails a frame that is shown without its references, so no violation is hidden.
+The shipped scenarios' figures for crowded channels are therefore those of our encoder. A program's own encoder gets no such presumption, and may do worse there.
