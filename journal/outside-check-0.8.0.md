@@ -303,7 +303,7 @@ The case had held once on the ledger's branch, and 0.7.0 held it once beside oth
 
 # The fourth check
 
-Again the checker wrote none of the code. It ran all the kept cases on one build for the first time, and then checked [the release's last build](#the-last-build-of-the-fourth-check).
+Again the checker wrote none of the code. It ran all the kept cases on one build for the first time, and then checked the last build.
 The first build was **35a9f257**, with five cases at a time on eight shared cores, while the machine's load was 80 to 350. It gave **no wrong answer and lost no data**. It showed one stoppage that is new since 0.7.0.
 
 ## All the kept cases on 35a9f257
