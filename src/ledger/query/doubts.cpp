@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "ledger/query/fibers.h"
 #include "ledger/query/read.h"
 #include "ledger/query/sections.h"
 
