@@ -14,6 +14,7 @@ import tempfile
 import time
 import urllib.request
 from contextlib import closing
+from datetime import datetime
 from pathlib import Path
 from subprocess import DEVNULL
 from typing import Any
@@ -64,7 +65,8 @@ def cpu_s(fleet: FarFleet) -> tuple[float, float]:
     return sum(int(each[11]) + int(each[12]) for each in fields) / 100, fleet.usage()["ledger-query"] / 1e9
 
 
-def report_load(when: str, fleet: FarFleet, seconds: float, pages: list[str]) -> None:
+def report_load(when: str, fleet: FarFleet, seconds: float, pages: list[str]) -> tuple[float, float]:
+    """Gives the relays' cores that were busy, and those of them that answered queries."""
     began, before = time.monotonic(), cpu_s(fleet)
     while time.monotonic() < began + seconds:
         for page in pages:
@@ -72,19 +74,24 @@ def report_load(when: str, fleet: FarFleet, seconds: float, pages: list[str]) ->
         time.sleep(5)
     whole, queries = (after - earlier for after, earlier in zip(cpu_s(fleet), before))
     print(f"{seconds:.0f} s {when}: queries took {queries:.2f} of the relays' {whole:.1f} CPU-s", flush=True)
+    return whole / (time.monotonic() - began), queries / (time.monotonic() - began)
 
 
-def measure(fleet: FarFleet, console: "subprocess.Popen[bytes]", seconds: float) -> None:
+def measure(fleet: FarFleet, console: "subprocess.Popen[bytes]", seconds: float, others: float) -> None:
+    """`others` are the cores that answered queries while there was no console."""
     began, before = time.monotonic(), cpu_s(fleet)
     month = await_reading()
-    print(f"first reading of {month['cars']} cars: {time.monotonic() - began:.1f} s, and"
-          f" {cpu_s(fleet)[1] - before[1]:.2f} CPU-s of queries; as of {month['as_of']}, the next at",
-          month["next_reading"], flush=True)
+    took, cost = time.monotonic() - began, cpu_s(fleet)[1] - before[1]
+    print(f"first reading of {month['cars']} cars: {took:.1f} s, and {cost:.2f} CPU-s of queries", flush=True)
     for page in PAGES:
         times = [timed(f"/v1/{page}") for _ in range(9)]
         print(f"{page:<36} {1e3 * statistics.median(times):6.0f} ms, at worst {1e3 * max(times):.0f}")
-    report_load("with a page open", fleet, seconds, ["/v1/sites", "/v1/month"])
-    print(f"one car's hours: {timed('/v1/cars/17/hours'):.2f} s")
+    whole, queries = report_load("with a page open", fleet, seconds, ["/v1/sites", "/v1/month"])
+    due, as_of = (datetime.fromisoformat(get("/v1/month")[key]) for key in ("next_reading", "as_of"))
+    readings, polls = cost / (due - as_of).total_seconds() / whole, max(queries - others, 0) / whole
+    print(f"readings are {due - as_of} apart, and take {readings:.2%} of the relays' work, and polls {polls:.2%}")
+    times = [timed(f"/v1/cars/{car}/hours") for car in range(17, 26)]
+    print(f"nine cars' hours: {statistics.median(times):.2f} s each, at worst {max(times):.2f}")
     print(f"today's streams by their senders: {timed('/v1/senders'):.1f} s")
     status = Path(f"/proc/{console.pid}/status").read_text()
     print("the console's memory in kB:", *re.findall(r"(VmHWM|VmRSS):\s*(\d+)", status))
@@ -107,6 +114,7 @@ def main() -> int:
     parser.add_argument("--sites", type=int, default=3)
     parser.add_argument("--cars", type=int, default=4000, help="in streams at each site")
     parser.add_argument("--seconds", type=float, default=300)
+    parser.add_argument("--no-bill", action="store_true", help="end before the cars stop and the bill is read")
     parser.add_argument("--tools", type=Path, default=BUILD)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder, closing(FarFleet(
@@ -121,11 +129,13 @@ def main() -> int:
             while subprocess.call([fleet.program, *words.split()], cwd=fleet.folder, stdout=DEVNULL):
                 time.sleep(1)
         if options.cars:
-            fleet.drive(range(options.sites), options.cars, 2 * options.seconds + 60)
-        report_load("with no console", fleet, options.seconds, [])
+            fleet.drive(range(options.sites), options.cars, 2 * options.seconds + (600 if options.no_bill else 60))
+        _, others = report_load("with no console", fleet, options.seconds, [])
         with subprocess.Popen([fleet.program, "console"], cwd=fleet.folder) as console:
             try:
-                measure(fleet, console, options.seconds)
+                measure(fleet, console, options.seconds, others)
+                if options.no_bill:
+                    return 0
                 fleet.await_cars()
                 time.sleep(5)
                 return 0 if bill_is_right(fleet) else 1

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/parallel.h"
+#include "corners/ideal_lane.h"
 #include "lab/streets/trials.h"
 #include "quantile.h"
 
@@ -21,6 +22,7 @@ struct Options {
   bool dead_ends = false;
   bool no_approach = false;
   bool following = false;
+  bool ideal = false;
   bool causes = false;
 };
 
@@ -82,6 +84,25 @@ void report_following(const Options& options, size_t kind, bool bend) {
              std::ranges::count(verdicts, true, &FollowingVerdict::dropped));
 }
 
+// It picks the nearest car whose offset is within a bound.
+void report_ideal(const Options& options, size_t kind, double from_s) {
+  const auto drives = judge_all(options, [&](uint64_t seed) {
+    return ideal_offsets(draw_following(seed, kGnssKinds.at(kind), false), from_s);
+  });
+  for (int centimetres = 100; centimetres <= 170; centimetres += 10) {
+    int right = 0;
+    int wrong = 0;
+    for (const auto& cars : drives) {
+      const auto pick = std::ranges::find_if(
+          cars, [&](const auto& car) { return 100 * std::abs(car.second) < centimetres; });
+      if (pick != cars.end()) ++(pick->first == 1 ? right : wrong);
+    }
+    fmt::print("{:10} ideal, with fixes from {:3} s, within {} cm: {:.1f}% picked, {} wrong\n",
+               kGnssNames[kind], from_s, centimetres, 100.0 * right / static_cast<double>(drives.size()),
+               wrong);
+  }
+}
+
 }  // namespace
 
 int main(int argc, char** argv) try {
@@ -97,6 +118,7 @@ int main(int argc, char** argv) try {
                "Give each drive only a car and a roadside camera on streets that end short of ours");
   app.add_flag("--no-approach", options.no_approach, "Enrol roadside cameras without their approach");
   app.add_flag("--following", options.following, "Judge the car ahead, and not the corner");
+  app.add_flag("--ideal", options.ideal, "With --following: also what an ideal test of the lane would pick");
   app.add_flag("--causes", options.causes, "List each kind of failure, with a seed");
   CLI11_PARSE(app, argc, argv);
   for (size_t kind = 0; kind < kGnssKinds.size(); ++kind) {
@@ -104,6 +126,8 @@ int main(int argc, char** argv) try {
     if (!options.following) report_corners(options, kind);
     for (const bool bend : {false, true})
       if (options.following) report_following(options, kind, bend);
+    for (const double from_s : {0, -3, -25})
+      if (options.following && options.ideal) report_ideal(options, kind, from_s);
   }
   return 0;
 } catch (const std::exception& error) {

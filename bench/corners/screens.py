@@ -1,11 +1,13 @@
 #!/usr/bin/env python3
-"""Measures on a screen's pixels, between real cars over loopback: the gap at a change of camera, and how
-often H.264 that is passed through flashes while its radio comes and goes. Build with `make` first.
+"""Measures on a screen's pixels, between real cars over loopback: the gap at a change of camera, the
+wait for the car ahead, and how often H.264 that is passed through flashes while its radio comes and goes.
+Build with `make` first.
 """
 
 import argparse
 import itertools
 import json
+import math
 import os
 import re
 import socket
@@ -56,9 +58,11 @@ class Street:
         return f"car-{car}.toml"
 
     def watch(self, source: str) -> Seen:
-        """Each picture that a pipeline gives, with its time."""
+        """Each picture that a pipeline gives, or sidelink-play for an SDP file, with its time."""
         caps = f"video/x-raw,format=I420,width={SMALL[0]},height={SMALL[1]}"
-        screen = self.start(f"gst-launch-1.0 -q {source} ! videoscale ! {caps} ! fdsink sync=false").stdout
+        sink = f"{caps}!fdsink"
+        screen = self.start(f"{ROOT}/packaging/sidelink-play {source} {sink}" if source.endswith(".sdp") else
+                            f"gst-launch-1.0 -q {source} ! videoscale ! {sink} sync=false").stdout
         seen: Seen = []
 
         def read() -> None:
@@ -69,9 +73,9 @@ class Street:
         return seen
 
 
-def put(car: int, path: str, **body: object) -> None:
+def put(car: int, path: str, method: str = "PUT", **body: object) -> None:
     request = urllib.request.Request(f"http://127.0.0.1:{PORT + car}/v1/{path}", json.dumps(body).encode(),
-                                     method="PUT")
+                                     method=method)
     urllib.request.urlopen(request).close()
 
 
@@ -108,6 +112,36 @@ def measure_changes(street: Street, count: int, output: str) -> None:
     print(f"{output}: {len(gaps)} changes, with gaps of {statistics.median(gaps):.0f} ms at the median and"
           f" {gaps[-1]:.0f} at most, where pictures come every {usual:.0f}. Of {len(shown)} pictures,"
           f" {len(shown) - len(roads)} were notices, and {bare} had no banner")
+
+
+def measure_wishes(street: Street, count: int) -> None:
+    """From the wish to the first picture, behind a car that has been heard for long, and sends only then."""
+    camera = street.configure(1, [2], '[video]\nsource = "road"\nautostart = true\n')
+    own = street.configure(2, [1], '[[outputs]]\nname = "dash"\nraw = "view.y4m"')
+    for config in camera, own:
+        street.start(f"sidelink car {config}")
+    time.sleep(3)
+    seen, began, waits = street.watch("sidelinksrc raw=view.y4m"), time.time(), []
+
+    def drive(steps: int) -> None:
+        for _, (car, ahead) in itertools.product(range(steps), ((1, 25), (2, 0))):
+            east = ahead + 9 * ((now := time.time()) - began)
+            put(car, "position", latitude=0, longitude=east / 111_320, heading=90, speed=9, accuracy=0.5,
+                time_ms=now * 1000)
+            time.sleep(0.05)
+
+    drive(40)
+    for trial in range(count):
+        wished = time.monotonic()
+        put(2, "watching/ahead", output="dash")
+        drive(10)
+        roads = (at for at, picture in seen if at > wished and picture[0] != picture[AREA - 1])
+        waits.append(1000 * (next(roads, math.inf) - wished))
+        put(2, "watching/ahead", "DELETE")
+        drive(10 + trial % 7)
+    waits.sort()
+    print(f"{count} wishes: the first picture came after {statistics.median(waits):.0f} ms at the median,"
+          f" {waits[math.ceil(0.95 * count) - 1]:.0f} at p95 and {waits[-1]:.0f} at most")
 
 
 def player(encoding: str, decoder: str) -> str:
@@ -166,7 +200,7 @@ def film_of(clip: Path) -> scripted_camera.Film:
             for frame in stream.split(b"\0\0\1\x09")[1:]]
 
 
-def measure_flashes(street: Street, stack: ExitStack, clip: Path) -> None:
+def measure_flashes(street: Street, stack: ExitStack, clip: Path, ours: bool) -> None:
     film = film_of(clip)
     troubled = time.monotonic() + 6
     carry(stack, 5, 2, lambda: (now := time.monotonic()) < troubled or now * 30 % 6 < 1)  # only key frames
@@ -174,8 +208,9 @@ def measure_flashes(street: Street, stack: ExitStack, clip: Path) -> None:
               "capture_delay_ms = 2\nautostart = true\n")
     street.start(f"sidelink car {street.configure(1, [5], camera)}")
     output = f'[[outputs]]\nname = "dash"\nwatch = 1\nrtp = "127.0.0.1:{PORT + 10}"\ncodec = "h264"'
-    street.start(f"sidelink car {street.configure(2, [1], output)}")
-    seen = street.watch(player("H264", "avdec_h264 max-threads=1"))
+    config = street.configure(2, [1], output + '\nsdp = "dash.sdp"')
+    street.start(f"sidelink car {config}")
+    seen = street.watch("dash.sdp" if ours else player("H264", "avdec_h264 max-threads=1"))
     time.sleep(1)
     lens = stack.enter_context(closing(scripted_camera.Camera(film)))
     lens.send_to(PORT + 11)
@@ -196,14 +231,18 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--build", type=Path, default=ROOT / "build/release")
     parser.add_argument("--changes", type=int, default=20)
+    parser.add_argument("--wishes", type=int, help="measure so many of those instead")
     parser.add_argument("--flashes", type=Path, metavar="CLIP",
                         help="measure those, on 16 s of a day's drive")
+    parser.add_argument("--sidelink-play", action="store_true", help="through that, and not a stock pipeline")
     options = parser.parse_args()
-    for output in ("rtp",) if options.flashes else ("raw", "rtp"):
+    for output in ("rtp",) if options.flashes or options.wishes else ("raw", "rtp"):
         with ExitStack() as stack:
             street = Street(options.build.resolve(), stack)
             if options.flashes:
-                measure_flashes(street, stack, options.flashes)
+                measure_flashes(street, stack, options.flashes, options.sidelink_play)
+            elif options.wishes:
+                measure_wishes(street, options.wishes)
             else:
                 measure_changes(street, options.changes, output)
 

@@ -266,7 +266,7 @@ typedef struct SidelinkFrameDetails {
 
 // Call it from the callback that was given the frame. The details are valid only during that callback.
 // With a decoder of your own, call it from on_decode, and draw the warning: until a viewer has called it,
-// unverified frames go to on_late.
+// frames that are unverified, or not of the road ahead, go to on_late.
 bool sidelink_frame_details(const SidelinkFrame* frame, SidelinkFrameDetails* details);
 // Call it from on_show if you do not show the frame, as when its deadline passed while you copied it. It then
 // does not count as shown: in the driver's record, the status, or the timer for a lost view.

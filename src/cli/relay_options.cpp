@@ -4,8 +4,6 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
-#include "wire/city_file.h"
-
 namespace sidelink::cli {
 namespace {
 
@@ -20,15 +18,6 @@ constexpr std::array<std::pair<const char*, const char*>, 7> kKeys{{
 }};
 
 std::string variable_of(const std::string& key) { return "SIDELINK_" + absl::AsciiStrToUpper(key); }
-
-// A key file that cannot be read is the start's to report.
-Result<> check_site(const node::MemberConfig& member, uint16_t site) {
-  const Result<wire::Identity> identity = wire::load_identity(member.identity);
-  if (!identity || identity->credential.role != wire::Role::kRelay || identity->credential.id == site)
-    return {};
-  return fail("{}: is the key of site {}, and --site or SIDELINK_SITE says {}", member.identity.string(),
-              identity->credential.id, site);
-}
 
 }  // namespace
 
@@ -57,8 +46,9 @@ Result<node::RelayConfig> RelayOptions::load() const {
     const auto key_file = file->path("city", "").replace_filename(fmt::format("relay-{}.key", *site_));
     file->overrule("identity", key_file.string(), "--site or " + variable_of("site"));
   }
-  return node::read_relay_config(*file).and_then([this](const node::RelayConfig& config) {
-    return (site_ ? check_site(config.member, *site_) : Result<>()).map([&] { return config; });
+  return node::read_relay_config(*file).map([this](node::RelayConfig config) {
+    config.site = site_;
+    return config;
   });
 }
 

@@ -37,6 +37,12 @@ void print_advice(const std::vector<RelayReport>& reports, const wire::City& cit
           "the same release.\n",
           raw(report.site));
   }
+  const std::vector<const node::RelayStatus*> answered = console::statuses_of(reports);
+  for (const RelayReport& report : reports) {
+    if (!report.status && console::is_heard(report.site, answered))
+      fmt::print("Site {} is running, since other relays hear it. Check its load and its query port.\n",
+                 raw(report.site));
+  }
   if (!missing.empty()) {
     fmt::print("The ledger cannot be sure without site {}. Start it, with its disk if it has one.\n",
                fmt::join(missing, " and site "));

@@ -17,7 +17,6 @@ using ledger::BillLine;
 
 constexpr Duration kPatience = 700ms;
 constexpr uint64_t kRowsUsual = 1000;
-constexpr std::chrono::days kTimelineMax{31};
 
 struct Cursor {
   uint64_t bill = 0;

@@ -32,7 +32,7 @@ Json row_of(const Picture& picture, const SiteReport& report) {
   const wire::Site& site = report.site;
   const node::RelayStatus status = report.status.value_or(node::RelayStatus());
   const auto known = [&](const auto& value) { return report.status ? Json(value) : Json(); };
-  const std::vector<Finding> findings = diagnose_site(report);
+  const std::vector<Finding> findings = diagnose_site(report, statuses_of(picture.sites->reports));
   const Video video = recent_video(status);
   Sureness sureness = sureness_of_sites(picture);
   if (!report.status) sureness.doubts.emplace_back("Its relay does not answer.");

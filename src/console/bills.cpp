@@ -46,6 +46,9 @@ Result<HeldBill> HeldBill::read(const Sources& sources, ledger::Filter filter,
   const Result<std::string> warning = sources.read_ledger(filter, [&](const OpenLedger& ledger) {
     spool.emplace(grouping);
     const auto keep = [&](const std::vector<BillLine>& lines) { return spool->add(lines); };
+    // Weighing it for slices would take six more round trips.
+    if (filter.car && filter.day_last - filter.day_first < kTimelineMax)
+      return read_bill(ledger.layout, ledger.filter, grouping, ledger.ask, ledger.threads).and_then(keep);
     return read_bill_in_slices(ledger.layout, ledger.filter, grouping, ledger.ask, keep, ledger.threads);
   });
   if (!warning) return fail(warning.error());

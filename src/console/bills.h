@@ -11,6 +11,7 @@
 namespace sidelink::console {
 
 inline constexpr uint64_t kBillLinesMax = 100'000'000;
+inline constexpr std::chrono::days kTimelineMax{31};  // of one car, which is held in memory
 
 class HeldBill {
  public:

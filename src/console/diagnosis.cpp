@@ -57,7 +57,7 @@ std::vector<Finding> worst_first(std::vector<Finding> findings) {
 }  // namespace
 
 const char* name_of(Health health) {
-  return std::array{"idle", "good", "fair", "bad", "down"}.at(raw(health));
+  return std::array{"idle", "good", "unknown", "fair", "bad", "down"}.at(raw(health));
 }
 
 Json json_of(const std::vector<Finding>& findings) {
@@ -94,7 +94,9 @@ std::optional<Finding> find_useless_repairs(std::span<const node::RelayStatus* c
       Health::kBad,
       fmt::format("Repairs rescue next to nothing: {} frames in the last half minute, while {} were lost.",
                   video.rescued, lost),
-      "Check whether the cells drop large datagrams, or have become slow."};
+      "Check whether the cells drop large datagrams, or are slow. If that cannot be mended, switch repairs "
+      "off, "
+      "since they buy nothing."};
 }
 
 std::optional<Finding> find_cut(std::span<const node::RelayStatus* const> relays) {
@@ -122,10 +124,24 @@ std::optional<Finding> find_cut(std::span<const node::RelayStatus* const> relays
       "Check the carrier, and the way from it to the relays."};
 }
 
-std::vector<Finding> diagnose_site(const SiteReport& report) {
-  if (!report.status)
-    return {{Health::kDown, fmt::format("Its relay does not answer: {}.", report.status.error().message),
-             "Restart it, or check the way to it. If it is down, its cars use its neighbours."}};
+bool is_heard(SiteId site, std::span<const node::RelayStatus* const> relays) {
+  return std::ranges::any_of(relays, [&](const node::RelayStatus* relay) {
+    return std::ranges::count(relay->peers_heard, raw(site)) > 0;
+  });
+}
+
+std::vector<Finding> diagnose_site(const SiteReport& report,
+                                   std::span<const node::RelayStatus* const> relays) {
+  if (!report.status) {
+    const std::string silence = fmt::format("Its relay does not answer: {}.", report.status.error().message);
+    if (relays.empty())
+      return {{Health::kUnknown, silence, "No other answers either, so check this machine's way to them."}};
+    if (is_heard(report.site.id, relays))
+      return {{Health::kUnknown, silence + " It is running, since other relays hear it.",
+               "Check its machine's load, and the way from here to its query port."}};
+    return {{Health::kDown, silence + " No other relay hears it.",
+             "Restart it, or check the way to it. Meanwhile its cars use its neighbours."}};
+  }
   const node::RelayStatus& status = *report.status;
   std::vector<Finding> findings{judge_video(recent_video(status))};
   if (auto useless = find_useless_repairs(std::array{&status})) findings.push_back(std::move(*useless));

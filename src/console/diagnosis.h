@@ -6,7 +6,7 @@
 
 namespace sidelink::console {
 
-enum class Health : uint8_t { kIdle, kGood, kFair, kBad, kDown };
+enum class Health : uint8_t { kIdle, kGood, kUnknown, kFair, kBad, kDown };
 const char* name_of(Health health);
 
 struct Finding {
@@ -26,8 +26,13 @@ std::optional<Finding> find_cut(std::span<const node::RelayStatus* const> relays
 // Whether their cars lose frames, and next to none are rescued, as in the alert RepairsRescueNothing.
 std::optional<Finding> find_useless_repairs(std::span<const node::RelayStatus* const> relays);
 
-// The worst comes first. A site has at least one.
-std::vector<Finding> diagnose_site(const SiteReport& report);
+// A relay answers questions at a low priority, so a busy one can be silent while it serves its cars. Its
+// fellows hear it all the same.
+bool is_heard(SiteId site, std::span<const node::RelayStatus* const> relays);
+
+// The worst comes first. A site has at least one. `relays` are all that answered.
+std::vector<Finding> diagnose_site(const SiteReport& report,
+                                   std::span<const node::RelayStatus* const> relays);
 std::vector<Finding> diagnose_fleet(const std::vector<SiteReport>& reports);
 
 // The latest reading of the month's spending, which relays make only while there are limits.

@@ -12,22 +12,30 @@ using std::chrono::steady_clock;
 
 constexpr size_t kMomentsKept = 1h / kPollEvery;
 constexpr double kShareOfWork = 0.005;
-// A relay is sized for about this load. One that has less has the time to spare.
-constexpr double kCoresBusyMin = 1.0 / 3;
+// A relay with next to no cars has the time to spare.
+constexpr double kCoresBusyMin = 0.1;
 
 }  // namespace
 
-seconds rest_after(const std::vector<SiteReport>& before, const std::vector<SiteReport>& after) {
-  double cpu_s = 0;
-  double cores = 0;
+void ReadingDebt::add(const std::vector<SiteReport>& before, const std::vector<SiteReport>& after) {
+  pay(before, {});
   for (const SiteReport& report : after) {
     const auto earlier =
         std::ranges::find(before, report.site.id, [](const auto& each) { return each.site.id; });
-    if (!report.status || earlier == before.end() || !earlier->status) continue;
-    cpu_s += std::max(0.0, report.status->query_cpu_s - earlier->status->query_cpu_s);
-    cores += std::max(earlier->status->cores_busy, kCoresBusyMin);
+    if (report.status && earlier != before.end() && earlier->status)
+      cpu_s_ += std::max(0.0, report.status->query_cpu_s - earlier->status->query_cpu_s);
   }
-  return std::max(kPollEvery, seconds(cores == 0 ? 0 : std::llround(cpu_s / (kShareOfWork * cores))));
+}
+
+void ReadingDebt::pay(const std::vector<SiteReport>& reports, Duration since_last) {
+  cores_ = 0;
+  for (const node::RelayStatus* status : statuses_of(reports))
+    cores_ += std::max(status->cores_busy, kCoresBusyMin);
+  cpu_s_ = std::max(0.0, cpu_s_ - kShareOfWork * cores_ * to_seconds(since_last));
+}
+
+seconds ReadingDebt::rest() const {
+  return seconds(std::llround(cpu_s_ / (kShareOfWork * std::max(cores_, kCoresBusyMin))));
 }
 
 void Watcher::start() {
@@ -47,8 +55,9 @@ void Watcher::start() {
       malloc_trim(0);  // its many threads have each had an arena
       lock.lock();
       // New settings are rare, and are shown at once.
-      changed_.wait_until(lock, stop, paid_until_,
-                          [&] { return picture_.settings->digest != settings_tried_; });
+      changed_.wait(lock, stop, [&, last = picture_.sites] {
+        return picture_.settings->digest != settings_tried_ || (picture_.sites != last && debt_.rest() == 0s);
+      });
     }
   });
 }
@@ -99,6 +108,9 @@ void Watcher::poll_relays() {
   const std::scoped_lock lock(mutex_);
   clock_error_ = own - sites->as_of;
   picture_.sites = sites;
+  const steady_clock::time_point now = steady_clock::now();
+  debt_.pay(sites->reports, std::chrono::duration_cast<Duration>(now - std::exchange(polled_, now)));
+  picture_.month_due = sites->as_of + debt_.rest();
   changed_.notify_all();
 }
 
@@ -106,12 +118,12 @@ void Watcher::read_month() {
   const Picture old = picture();
   const std::vector<SiteReport> before = sources_.ask_relays();
   Result<Month> month = month_source_.read(old.now, old.settings);
-  const seconds rest = rest_after(before, sources_.ask_relays());
+  const std::vector<SiteReport> after = sources_.ask_relays();
   const std::scoped_lock lock(mutex_);
   settings_tried_ = old.settings->digest;
-  const steady_clock::time_point now = steady_clock::now();
-  paid_until_ = now + rest;
-  picture_.month_due = sources_.wall() - clock_error_ + std::chrono::ceil<seconds>(paid_until_ - now);
+  debt_.add(before, after);
+  polled_ = steady_clock::now();
+  picture_.month_due = sources_.wall() - clock_error_ + std::max(kPollEvery, debt_.rest());
   picture_.month_error = month ? "" : month.error().message;
   if (month) picture_.month = std::make_shared<const Month>(std::move(*month));
 }

@@ -39,8 +39,18 @@ struct Picture {
   WallTime month_due{};     // when the next begins
 };
 
-// How long the relays take to pay for what they did between those reports, at half a percent of their work.
-std::chrono::seconds rest_after(const std::vector<SiteReport>& before, const std::vector<SiteReport>& after);
+// The CPU time that readings have cost the relays. It is paid off by half a percent of their work as that is
+// done, since a rest that was fixed in a busy moment would be too short.
+class ReadingDebt {
+ public:
+  void add(const std::vector<SiteReport>& before, const std::vector<SiteReport>& after);
+  void pay(const std::vector<SiteReport>& reports, Duration since_last);
+  std::chrono::seconds rest() const;  // if they go on working as they last did
+
+ private:
+  double cpu_s_ = 0;
+  double cores_ = 0;
+};
 
 class Watcher {
  public:
@@ -63,7 +73,8 @@ class Watcher {
   Picture picture_;
   std::chrono::seconds clock_error_{};
   uint64_t settings_tried_ = 0;  // the digest of those that the last reading went by
-  std::chrono::steady_clock::time_point paid_until_;
+  ReadingDebt debt_;
+  std::chrono::steady_clock::time_point polled_ = std::chrono::steady_clock::now();
   std::jthread poller_;
   std::jthread reader_;
 };

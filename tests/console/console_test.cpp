@@ -330,12 +330,55 @@ TEST(Cut, IsToldFromAQuietNightByTheLastSilenceAlone) {
 
 TEST(Pace, TheRestKeepsReadingsToHalfAPercentOfTheRelaysWork) {
   const auto rest = [](double cores, double cpu_s) {
-    return rest_after({{{}, node::RelayStatus{.cores_busy = cores, .query_cpu_s = 5}}},
-                      {{{}, node::RelayStatus{.query_cpu_s = 5 + cpu_s}}});
+    ReadingDebt debt;
+    debt.add({{{}, node::RelayStatus{.cores_busy = cores, .query_cpu_s = 5}}},
+             {{{}, node::RelayStatus{.query_cpu_s = 5 + cpu_s}}});
+    return debt.rest();
   };
   EXPECT_EQ(rest(2, 10), 1000s);
-  EXPECT_EQ(rest(0.01, 0.1), 60s);
-  EXPECT_EQ(rest(2, -4), kPollEvery);  // it has restarted
+  EXPECT_EQ(rest(0.01, 0.1), 200s);
+  EXPECT_EQ(rest(2, -4), 0s);  // it has restarted
+}
+
+TEST_F(Answers, AReadingInABusyMomentIsPaidForByTheWorkThatFollows) {
+  reports.resize(1);
+  reports[0].status->cores_busy = 2;
+  sources.ask_relays = [&] {
+    reports[0].status->query_cpu_s += 10;
+    return reports;
+  };
+  read();
+  EXPECT_EQ(console.watcher().picture().month_due, now + 1000s);
+  reports[0].status->cores_busy = 0.5;
+  console.watcher().poll_relays();
+  EXPECT_GT(console.watcher().picture().month_due, now + 3900s);
+}
+
+TEST(Pace, WorkPaysTheDebtOffAndSavesNothingUp) {
+  const std::vector<SiteReport> busy{{{}, node::RelayStatus{.cores_busy = 2}}};
+  const std::vector<SiteReport> after{{{}, node::RelayStatus{.query_cpu_s = 10}}};
+  ReadingDebt debt;
+  debt.add(busy, after);
+  debt.pay(busy, 400s);
+  EXPECT_EQ(debt.rest(), 600s);
+  debt.pay(busy, 1h);
+  debt.add(busy, after);
+  EXPECT_EQ(debt.rest(), 1000s);
+}
+
+TEST_F(Answers, ASilentRelayIsDownOnlyIfThoseThatAnswerDoNotHearIt) {
+  const auto health = [&] {
+    read();
+    return get("/v1/sites/1").at("health");
+  };
+  reports[1].status = fail("too slow");
+  EXPECT_EQ(health(), "down");
+  reports[0].status->peers_heard = {1};
+  EXPECT_EQ(health(), "unknown");
+  EXPECT_EQ(get("/v1/sites/1").at("sure"), false);
+  reports[0].status = fail("too slow");
+  EXPECT_EQ(health(), "unknown");
+  EXPECT_EQ(get("/v1/sites").at("findings").at(0).at("health"), "down");
 }
 
 TEST(Forecasts, LeaveOutTheDayOnWhichAFleetBegan) {

@@ -355,6 +355,28 @@ TEST_P(OwnDecoder, ShowsUnverifiedFramesOnlyOnceItReadsTheWarning) {
   stop();
 }
 
+TEST_F(OwnDecoder, ShowsACarThatFacesAnotherWayOnlyOnceItReadsTheWarning) {
+  watch(SIDELINK_CODEC_H264);
+  counts_ = true;
+  ASSERT_TRUE(stream_until([&] { return shown_ > 0; }));
+  const int64_t began = sidelink_now_ns();
+  const auto part = [&] {
+    const int64_t now = sidelink_now_ns();
+    const double degrees = 9e-9 * static_cast<double>(now - began) / 111'200;
+    const SidelinkLocation east{0, degrees, 90, 9, now};
+    const SidelinkLocation north{degrees, 0, 0, 9, now};
+    return sidelink_set_location(sender_, &east) && sidelink_set_location(receiver_, &north);
+  };
+  EXPECT_TRUE(stream_until([&] {
+    return part() &&
+           testing::Value(status_of(receiver_).watches[0].reason, HasSubstr("not show the road ahead"));
+  }));
+  shown_ = 0;
+  reads_details_ = true;
+  EXPECT_TRUE(stream_until([&] { return part() && shown_ > 5; }));
+  stop();
+}
+
 INSTANTIATE_TEST_SUITE_P(Codecs, OwnDecoder,
                          testing::Values(SIDELINK_CODEC_H264, SIDELINK_CODEC_VP8, SIDELINK_CODEC_AV1));
 

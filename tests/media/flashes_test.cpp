@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <complex>
 #include <deque>
 #include <random>
 
@@ -13,6 +14,7 @@
 #include "media/rtp/lost_view.h"
 #include "media/rtp/rtp_output.h"
 #include "media/sources/road.h"
+#include "support/known_bug.h"
 
 namespace sidelink::media {
 namespace {
@@ -21,7 +23,9 @@ constexpr PictureSize kSize{640, 360};
 constexpr Duration kFrameGap = 33'333us;
 constexpr double kAreaMax = 0.25;  // of any 10 degrees of the view, which is a third of the screen each way
 
-// A point flashes if it has changed back and forth more than three times in the last second.
+// A point flashes if it has changed back and forth more than three times in the last second. Any change to or
+// from a saturated red counts with those of luminance, which is stricter than WCAG. By its letter, red
+// flashes are counted apart, and need a change of over 0.2 in chromaticity.
 class FlashMeter {
  public:
   void see(const Picture& picture, Instant at) {
@@ -30,9 +34,14 @@ class FlashMeter {
           light_at(picture, i % kColumns * kStep + i / kColumns % kStep, i / kColumns * kStep + i % kStep),
           at);
     for (int top = 0; top <= kRows * 2 / 3; top += 5)
-      for (int left = 0; left <= kColumns * 2 / 3; left += 5) worst_ = std::max(worst_, share_at(left, top));
+      for (int left = 0; left <= kColumns * 2 / 3; left += 5) {
+        worst_ = std::max(worst_, share_at(left, top, &Point::changes));
+        by_the_letter_ = std::max(
+            {by_the_letter_, share_at(left, top, &Point::general), share_at(left, top, &Point::reds)});
+      }
   }
   double worst_area() const { return worst_; }
+  double worst_area_by_the_letter() const { return by_the_letter_; }
 
  private:
   static constexpr int kStep = 8;
@@ -42,6 +51,7 @@ class FlashMeter {
   struct Light {
     double luminance = 0;
     bool saturated_red = false;
+    std::complex<double> chromaticity;  // CIE 1976
   };
   struct Point {
     void see(Light light, Instant at) {
@@ -52,14 +62,21 @@ class FlashMeter {
         way = change;
         extreme = light.luminance;
       }
-      if (std::exchange(red, light.saturated_red) != light.saturated_red || turns) changes.push_back(at);
-      while (!changes.empty() && at - changes.front() > 1s) changes.pop_front();
+      const Light was = std::exchange(last, light);
+      if (was.saturated_red != light.saturated_red || turns) changes.push_back(at);
+      if (turns) general.push_back(at);
+      if ((was.saturated_red || light.saturated_red) && std::abs(light.chromaticity - was.chromaticity) > 0.2)
+        reds.push_back(at);
+      for (std::deque<Instant>* each : {&changes, &general, &reds})
+        while (!each->empty() && at - each->front() > 1s) each->pop_front();
     }
 
     double extreme = 0;
     double way = 0;
-    bool red = false;
+    Light last;
     std::deque<Instant> changes;
+    std::deque<Instant> general;
+    std::deque<Instant> reds;
   };
 
   static Light light_at(const Picture& picture, size_t x, size_t y) {
@@ -75,24 +92,29 @@ class FlashMeter {
     const double red = linear(luma + 1.596 * v);
     const double green = linear(luma - 0.392 * u - 0.813 * v);
     const double blue = linear(luma + 2.017 * u);
-    return {0.2126 * red + 0.7152 * green + 0.0722 * blue, red > 0.8 * (red + green + blue)};
+    const double luminance = 0.2126 * red + 0.7152 * green + 0.0722 * blue;
+    const double cie_x = 0.4125 * red + 0.3576 * green + 0.1804 * blue;
+    const double cie_z = 0.0193 * red + 0.1192 * green + 0.9503 * blue;
+    return {luminance, red > 0.8 * (red + green + blue),
+            std::complex(4 * cie_x, 9 * luminance) / (cie_x + 15 * luminance + 3 * cie_z + 1e-9)};
   }
 
-  double share_at(int left, int top) const {
+  double share_at(int left, int top, std::deque<Instant> Point::*kind) const {
     int flashing = 0;
     int all = 0;
     for (int y = top; y < top + kRows / 3; ++y)
       for (int x = left; x < left + kColumns / 3; ++x, ++all)
-        flashing += points_[y * kColumns + x].changes.size() > 6;
+        flashing += (points_[y * kColumns + x].*kind).size() > 6;
     return static_cast<double>(flashing) / all;
   }
 
   std::vector<Point> points_{size_t{kColumns} * kRows};
   double worst_ = 0;
+  double by_the_letter_ = 0;
 };
 
 // The screen gets each frame for which `arrives` says so.
-double flashing_area(const Picture& road, bool guarded, const std::function<bool(int)>& arrives) {
+FlashMeter watched(const Picture& road, bool guarded, const std::function<bool(int)>& arrives) {
   FlashMeter meter;
   FlashGuard guard;
   Display display;
@@ -115,7 +137,11 @@ double flashing_area(const Picture& road, bool guarded, const std::function<bool
     guard.note_shown(overlay.dimmed, now);
     meter.see(picture, now);
   }
-  return meter.worst_area();
+  return meter;
+}
+
+double flashing_area(const Picture& road, bool guarded, const std::function<bool(int)>& arrives) {
+  return watched(road, guarded, arrives).worst_area();
 }
 
 Picture day() { return *Road({kSize}).read().value(); }
@@ -174,9 +200,11 @@ TEST(Flashes, ADimmedRoadKeepsHalfItsContrast) {
 }
 
 // A player of an RTP output. Each frame that `arrives` is a key frame of that road, which the car cannot dim.
+// If the road changes, each notice is as pale as the road asked when it last came back.
 struct PassedThrough {
-  PassedThrough(const Picture& road, std::optional<uint8_t> pale, const std::function<bool(int)>& arrives) {
-    const Bytes key = PlainVp8Encoder().encode(road, true).value().bytes;
+  PassedThrough(const Picture& road, std::optional<uint8_t> pale, const std::function<bool(int)>& arrives,
+                const std::function<Picture(int)>& changed = {}) {
+    Bytes key = PlainVp8Encoder().encode(road, true).value().bytes;
     RtpOutput output(Codec::kVp8, 1);
     output.set_pale_level(pale);
     const Instant start{1h};
@@ -190,6 +218,10 @@ struct PassedThrough {
       }
       if (!arrives(frame)) continue;
       ++given;
+      if (changed) {
+        key = PlainVp8Encoder().encode(changed(frame), true).value().bytes;
+        if (!output.shows_road()) output.set_pale_level(pale_level_for(changed(frame)));
+      }
       std::ignore = output.on_frame({.codec = Codec::kVp8,
                                      .number = static_cast<FrameNumber>(frame),
                                      .deadline = now + 10ms,
@@ -231,6 +263,46 @@ TEST(Flashes, VideoThatIsPassedThroughDoesNotFlashAndEachFrameGoesOutAsItCame) {
       EXPECT_EQ(player.unchanged, player.given) << trial;
     }
   }
+}
+
+// The lost view's own red is within 0.2 of every saturated one.
+TEST(Flashes, ASaturatedRedRoadIsWithinTheLimitWhetherItIsDimmedOrPassedThrough) {
+  const Colour pure{81, 90, 240};
+  FlashMeter against_grey;
+  for (int turn = 0; turn < 8; ++turn)
+    against_grey.see(flat(turn % 2 == 0 ? pure : Colour{125}), Instant{1h} + turn * 100ms);
+  EXPECT_GT(against_grey.worst_area_by_the_letter(), 0.9);
+  for (const Colour red : {pure, Colour{49, 109, 184}, Colour{127, 64, 207}, Colour{94, 145, 231}}) {
+    for (const int sky_rows : {0, 120}) {
+      Picture road = flat(red);
+      fill(road, {0, 0, kSize.width, sky_rows}, {220});
+      EXPECT_LT(watched(road, true, every_sixth).worst_area_by_the_letter(), kAreaMax) << int{red.y};
+      EXPECT_LT(PassedThrough(road, pale_level_for(road), every_sixth).meter.worst_area_by_the_letter(),
+                kAreaMax)
+          << int{red.y};
+    }
+  }
+}
+
+TEST(Flashes, ARoadThatIsPassedThroughMayHaveAnyLightAtEachReturn) {
+  std::mt19937_64 random(87);
+  for (int trial = 0; trial < 6; ++trial) {
+    std::array<uint8_t, 20> levels{};
+    for (uint8_t& level : levels) level = 16 + random() % 220;
+    const auto road = [&](int frame) { return flat({levels.at(frame / 6)}); };
+    EXPECT_LT(PassedThrough(road(0), {}, every_sixth, road).meter.worst_area_by_the_letter(), kAreaMax)
+        << trial;
+  }
+}
+
+// As at a tunnel's end, it brightens after the key frame by which its notice goes.
+TEST(KnownBugOfFlashes, ARoadThatIsPassedThroughDoesNotFlashThoughItBrightensWhileItIsShown) {
+  const auto road = [](int frame) {
+    return flat({static_cast<uint8_t>(std::clamp(60 + 30 * (frame - 31), 60, 235))});
+  };
+  const PassedThrough player(
+      road(0), {}, [](int frame) { return frame % 7 < 2; }, road);
+  known_bug([&] { EXPECT_LT(player.meter.worst_area_by_the_letter(), kAreaMax); });
 }
 
 TEST(Flashes, NoNoticeIsPaleBesideADarkRoadWithALampOrMuchBrighterThanItsRoad) {

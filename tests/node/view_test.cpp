@@ -221,6 +221,36 @@ TEST(View, ACornersVideoThatCannotBeLabelledIsNeverShown) {
   EXPECT_THAT(player.got, testing::IsEmpty());
 }
 
+TEST(View, VideoThatIsPassedThroughToABarePlayerIsWithheldWhileItIsNotTheRoadAhead) {
+  struct Player : Screen {
+    Player() : Screen({.takes = Takes::kBitstream, .bare = true}) {}
+    std::optional<ViewTrouble> show(const ReceivedFrame& frame, const media::Picture*,
+                                    const Receipt&) override {
+      shown.push_back(frame.number);
+      return kShown;
+    }
+    std::vector<FrameNumber> shown;
+  };
+  for (const Vantage& vantage : {Vantage{.aside = Aside::kRoadside}, Vantage{.aside = Aside::kCar},
+                                 Vantage{car::Whereabouts{9, car::Whereabouts::Turn::kLeft}}}) {
+    Player player;
+    ViewCounters counters;
+    int keys_wanted = 0;
+    {
+      View view(player, counters, [&] { ++keys_wanted; });
+      view.offer(frame(1, {}, 1h, Codec::kH264));
+      view.annotate(notes_for(CarId{7}, vantage, SenderTrouble::kNone));
+      view.offer(frame(2, {}, 2h, Codec::kH264));
+      view.offer(frame(3, 2, 3h, Codec::kH264));
+      view.annotate(notes_for(CarId{7}, {car::Whereabouts{9}}, SenderTrouble::kNone));
+      view.offer(frame(4, 3, 4h, Codec::kH264));  // The player lacks its reference.
+      view.offer(frame(5, {}, 5h, Codec::kH264));
+    }
+    EXPECT_THAT(player.shown, ElementsAre(1, 5));
+    EXPECT_EQ(keys_wanted, 1);
+  }
+}
+
 // Six frames of the road, of which the fourth is late and the last two are reduced. Says how often the sender
 // was asked for a key frame.
 int show_tiles(Screen& screen, bool with_pieces) {

@@ -4,6 +4,7 @@
 // the same size, it goes round them by the count of those intervals. A file FOLDER/late, damaged, frozen,
 // noiseless, silent, stuck or unplugged makes it so. With FOLDER/unwritten its buffers keep their old
 // pictures, and with FOLDER/unstamped every buffer bears the time of the start.
+// FOLDER/blemished damages one picture, and is removed.
 // With FOLDER/wall the stamps are on the wall clock, and are not flagged as monotonic.
 // With FOLDER/ahead the stamps lie in the future, with slow it takes 1.5 ms to hand a buffer over, and with
 // stacked it insists on two fields, one above the other.
@@ -154,7 +155,8 @@ struct Camera {
     queued.pop_front();
     if (!is("frozen")) picture = pictures[stamp / kIntervalNs % pictures.size()];
     if (!is("unwritten")) expose(out.index);
-    out.flags = V4L2_BUF_FLAG_TIMESTAMP_MONOTONIC | (is("damaged") ? V4L2_BUF_FLAG_ERROR : 0);
+    out.flags = V4L2_BUF_FLAG_TIMESTAMP_MONOTONIC |
+                (is("damaged") || unlink((folder + "/blemished").c_str()) == 0 ? V4L2_BUF_FLAG_ERROR : 0);
     out.field = V4L2_FIELD_NONE;
     out.sequence = sequence++;
     const long told = is("unstamped") ? began_ns : stamp + (is("ahead") ? kIntervalNs / 2 : 0);

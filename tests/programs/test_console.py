@@ -2,6 +2,7 @@
 
 import json
 import re
+import socket
 import ssl
 import subprocess
 import time
@@ -103,6 +104,20 @@ class Console(FleetTest, BrowserTest):
         (command,) = re.findall(r"(?m)^ExecStart=/usr/bin/sidelink console (.*) \$OPTIONS$", unit.read_text())
         self.serve(*command.replace("/etc/sidelink/", "").split())
         self.assertEqual(len(self.get("/v1/sites")["rows"]), 3)
+
+    def test_a_running_relay_that_answers_no_question_in_time_is_not_called_down(self) -> None:
+        host, port = (self.folder.with_name("sites.csv").read_text().split("\n")[3].split(",")[1].split(":"))
+        self.enterContext(socket.create_server((host, int(port))))  # it connects, as a starved relay does
+        slow = self.member("relay", 2, f'query_listen = "127.0.0.1:{free_port()}"').start()
+        others = [self.member("relay", site).start() for site in (0, 1)]
+        until("they meet", lambda: all(each.metric("ledger_peers_reachable") == 2 for each in others))
+        self.serve()
+        self.assertEqual(self.get("/v1/sites/2")["health"], "unknown")
+        self.assertIn("Site 2 is running", self.sidelink("status", "--timeout=0.5", expect=1))
+        slow.stop()
+        until("they miss it", lambda: all(each.metric("ledger_peers_reachable") == 1 for each in others))
+        self.serve()
+        self.assertEqual(self.get("/v1/sites/2")["health"], "down")
 
     def test_an_operator_finds_the_bad_site_the_trial_the_hour_and_the_bill(self) -> None:
         self.direct = {car: f"127.0.0.1:{free_port()}" for car in (1, 2)}

@@ -151,6 +151,31 @@ class Sink(CameraTest):
         camera.order("set slow sleep-time 0")
         camera.await_said("the sensor has stopped")
 
+    def test_one_damaged_picture_of_the_real_v4l2src_costs_few_others_behind_a_mixer(self) -> None:
+        scene = bytes(128 if at % 2 else 60 + at * at % 97 for at in range(512 * 144))
+        (self.folder / "picture").write_bytes(scene)
+        (self.folder / "noisy").touch()
+        self.loopback_car(1, OWN_PICTURES)
+        viewer = self.loopback_car(2, watching(1)).start()
+        preload = f"{with_plugin()['LD_PRELOAD']} {SIDELINK.with_name('mock_camera.so')}"
+        camera = self.enterContext(subprocess.Popen(
+            f"gst-launch-1.0 -q v4l2src device=/dev/full ! {MIXER} ! {SINK}".split(), cwd=self.folder,
+            env=with_plugin() | {"LD_PRELOAD": preload, "MOCK_CAMERA": f"YUYV 256 144 512 0 {self.folder}"}))
+        self.addCleanup(camera.kill)
+        viewer.await_more("frames_shown_total", 10)
+
+        def shown_in_half_a_second(damaged: bool) -> float:
+            before = viewer.metric("frames_shown_total")
+            if damaged:
+                (self.folder / "blemished").touch()
+            time.sleep(0.5)
+            return viewer.metric("frames_shown_total") - before
+
+        costs = sorted(shown_in_half_a_second(False) - shown_in_half_a_second(True) for _ in range(5))
+        self.assertFalse((self.folder / "blemished").exists())
+        self.assertLessEqual(costs[2], 3, costs)
+        viewer.await_more("frames_shown_total", 10)
+
     def sending(self) -> str:
         return f"udpsink host=127.0.0.1 port={self.port} sync=false"
 

@@ -1,6 +1,7 @@
 """How sidelink-play dates an RTP output's frames, in virtual time."""
 
 import heapq
+import itertools
 import math
 import random
 import runpy
@@ -197,3 +198,56 @@ class LargeScreen(unittest.TestCase):
         self.time += 0.18
         self.assertFalse(self.screen.show(self.road, self.time + 0.01))
         self.expect_blank_in_time()
+
+
+class Flashes(unittest.TestCase):
+    """Video that the car has passed through, of which one frame in six comes. The clock is the test's."""
+
+    def setUp(self) -> None:
+        self.time, gst = 0.0, PLAYER["Gst"]
+        readings = itertools.count(step=1e-9)
+        self.enterContext(mock.patch.dict(PLAYER["now"].__globals__, now=lambda: self.time + next(readings)))
+        self.screen = PLAYER["Screen"]("video/x-raw,format=RGBx,width=64,height=36 ! fakesink name=panel")
+        self.addCleanup(self.screen.pipeline.set_state, gst.State.NULL)
+        self.lights: list[tuple[float, float]] = []  # with the luminance
+
+        def draw(_: object, info: Any) -> object:
+            colour = info.get_buffer().extract_dup(0, 3)
+            red, green, blue = (((level / 255 + 0.055) / 1.055) ** 2.4 for level in colour)
+            self.lights.append((self.time, 0.2126 * red + 0.7152 * green + 0.0722 * blue))
+            return gst.PadProbeReturn.OK
+
+        panel = self.screen.pipeline.get_by_name("panel")
+        panel.get_static_pad("sink").add_probe(gst.PadProbeType.BUFFER, draw)
+
+    def show(self, colour: tuple[int, int, int], content: str, undimmed: bool) -> None:
+        pixels = b"".join(bytes([level]) * count for level, count in zip(colour, (576, 144, 144)))
+        picture = PLAYER["from_i420"](pixels, 32, 18)
+        self.assertTrue(self.screen.show(picture, self.time + LIFE_S, PLAYER[content], undimmed))
+
+    def flashes(self, roads: list[tuple[int, int, int]], undimmed: bool = True) -> float:
+        """The most in a second. The car's notices come before the player's own or after, and some are pale."""
+        draw = random.Random(87)
+        self.lights.clear()
+        self.time += 5
+        for number in range(40):
+            self.show(roads[number % len(roads)], "ROAD", undimmed)
+            self.time += draw.uniform(0.184, 0.19)
+            self.screen.tend()
+            self.show((220, 124, 138) if number % 2 else (91, 120, 152), "LOST_VIEW", undimmed)
+            self.time += 0.012
+        changes = [at for (_, was), (at, light) in itertools.pairwise(self.lights) if abs(light - was) >= 0.1]
+        return max((sum(at <= other < at + 1 for other in changes) for at in changes), default=0) / 2
+
+    def test_no_road_flashes_though_its_light_changes_fast(self) -> None:
+        white, grey, black, red = (235, 128, 128), (140, 128, 128), (16, 128, 128), (81, 90, 240)
+        self.assertGreater(self.flashes([grey], undimmed=False), 3)
+        for roads in [white], [grey], [black], [red], [grey, white], [white, black]:
+            self.assertLessEqual(self.flashes(roads), 3, roads)
+
+    def test_a_steady_view_is_bright_again_after_a_second(self) -> None:
+        self.flashes([(235, 128, 128)])
+        for _ in range(32):
+            self.show((235, 128, 128), "ROAD", True)
+            self.time += 1 / FPS
+        self.assertGreater(self.lights[-1][1], 0.9)

@@ -83,6 +83,15 @@ class Pods(FleetTest):
         self.mount()
         until("it is taken", lambda: self.logged(relay, "reloaded"))
 
+    def test_another_fleets_key_beside_the_city_file_does_not_end_the_watch(self) -> None:
+        other = self.folder.with_name("other")
+        self.sidelink("init", str(other), "--sites", "1", "--cars", "0")
+        shutil.copy(other / "fleet.key", self.mount())
+        self.start_pods()
+        self.sidelink("revoke", "car", "2")
+        self.mount()
+        until("all have reloaded", lambda: all(self.logged(relay, "reloaded") for relay in self.relays))
+
     def test_a_change_in_the_fleets_own_folder_waits_to_be_applied(self) -> None:
         self.start_relays()
         self.sidelink("revoke", "car", "2")

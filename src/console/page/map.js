@@ -83,7 +83,7 @@ export function map(sites, chosen, linkTo) {
       shape("title", {}, `${site.name}: ${site.why}`),
       site === chosen && shape("circle", { class: "ring", cx: x, cy: y, r: r + 2 }),
       shape("circle", { class: site.sure || site.health === "down" ? "site" : "site unsure", cx: x, cy: y, r }),
-      shape("text", { class: "mark", x, y: y + 4, "text-anchor": "middle" }, { bad: "!", down: "×" }[site.health])));
+      shape("text", { class: "mark", x, y: y + 4, "text-anchor": "middle" }, { bad: "!", down: "×", unknown: "?" }[site.health])));
     return [height, [links, dots, labels(spots, width, height), !spots[0].inRows && spots.length > 1 && ruler(scale, height)]];
   });
 }

@@ -7,7 +7,7 @@ import {
 } from "./parts.js";
 import * as words from "./words.js";
 
-const HEALTHS = ["down", "bad", "fair", "good", "idle"];
+const HEALTHS = ["down", "bad", "fair", "unknown", "good", "idle"];
 const SITES_SHOWN = 12;
 
 function causes(site) {
@@ -36,7 +36,7 @@ function history(site) {
 }
 
 const detail = (site) => section("why", site.name, badge(site.health),
-  site.detail.findings.map((each) => finding(each)), site.health !== "down" && doubts(site),
+  site.detail.findings.map((each) => finding(each)), site.cars !== null && doubts(site),
   facts([
     ["Streams", words.count(site.streams)], ["Cars attached", words.count(site.cars)], ["Relay's load", words.percent(site.cpu_share)],
     ["Frames missed", share(site.missed_share, site)], ["Frames rescued", figure(words.count(site.frames_rescued), site)],
@@ -54,7 +54,7 @@ export async function now(page) {
   const sites = all.filter((site) => !metro || site.metro === metro);
   const chosen = sites.find((site) => String(site.site) === page.parameters.site) ?? sites[0];
   const linkTo = (site) => address("#/", { ...page.parameters, site: site.site });
-  const troubled = HEALTHS.slice(0, 3).map((health) => [health, all.filter((site) => site.health === health).length]).filter(([, n]) => n);
+  const troubled = HEALTHS.slice(0, 4).map((health) => [health, all.filter((site) => site.health === health).length]).filter(([, n]) => n);
   const shown = page.parameters.all ? sites : sites.slice(0, SITES_SHOWN);
   const total = fleet.total;
   return [

@@ -11,7 +11,6 @@ constexpr Duration kOfferGap = 500ms;
 constexpr Duration kListedFor = 1500ms;
 constexpr Duration kFixAge = 100ms;
 constexpr double kOffersLost = 0.1;
-constexpr double kLastsSeconds = 30;
 
 // With the rounding of an offer.
 Pose through_the_air(Pose pose, Instant now) {

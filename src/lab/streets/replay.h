@@ -13,6 +13,7 @@ class Replay {
   static constexpr Duration kStep = record::Scene::kStep;
   // Every car has been driving for so long before zero, even one that then stands.
   static constexpr Duration kRunUp = 25s;
+  static constexpr double kLastsSeconds = 30;  // a receiver's own error
 
   // No other car is heard before `heard_from_s`. Each actor's number is its place in the drive.
   explicit Replay(const Drive& drive, double heard_from_s = 0);

@@ -479,14 +479,16 @@ Result<Answer> Replica::answer(const Question& question) const {
 
 LedgerStatus Replica::status() const {
   const std::vector<SiteId>& peers = roster_.fellow_homes();
+  std::vector<SiteId> heard = peers;
+  std::erase_if(heard, [&](SiteId site) { return !roster_.reachable(site); });
   Recovery::Missing missing = recovery_.missing();
   const ShardSet undecided = roster_.may_count_on_an_earlier_life();
   return {.shards = (context_.at_home | context_.unknown | undecided).count(),
           .shards_caught_up = (context_.caught_up & ~undecided & ~context_.held_back).count(),
           .shards_voting_early = recovery_.voting_early().count(),
           .peers = peers.size(),
-          .peers_reachable = static_cast<size_t>(
-              std::ranges::count_if(peers, [&](SiteId site) { return roster_.reachable(site); })),
+          .peers_reachable = heard.size(),
+          .peers_heard = std::move(heard),
           .entries_waiting = acceptor_.entries_waiting(),
           .founded = context_.founded(),
           .moving = mover_.unsettled() || (context_.revived | revived_elsewhere_).any() ||

@@ -21,12 +21,13 @@ struct LedgerStatus {
   size_t shards_voting_early = 0;  // of the others, those that lack only closed days
   size_t peers = 0;                // the other homes of those shards
   size_t peers_reachable = 0;
-  size_t entries_waiting = 0;   // accepted here, and not yet saved
-  size_t shards_stalled = 0;    // in which those have had no majority for a while
-  bool founded = false;         // it knows of a ledger, and does not just go by its city file
-  bool moving = false;          // a shard has yet to move to it or from it
-  std::vector<SiteId> missing;  // the sites without which it cannot catch up
-  bool past_cover = false;      // with theirs, some shard would have lost more disks than it is covered for
+  std::vector<SiteId> peers_heard;  // which those are
+  size_t entries_waiting = 0;       // accepted here, and not yet saved
+  size_t shards_stalled = 0;        // in which those have had no majority for a while
+  bool founded = false;             // it knows of a ledger, and does not just go by its city file
+  bool moving = false;              // a shard has yet to move to it or from it
+  std::vector<SiteId> missing;      // the sites without which it cannot catch up
+  bool past_cover = false;  // with theirs, some shard would have lost more disks than it is covered for
   size_t shards_without_majority = 0;  // too few of their homes are in reach
   size_t shards_stranded = 0;          // of the whole ledger: too few of their homes are not written off
   Counters counters;

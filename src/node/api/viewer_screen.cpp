@@ -116,7 +116,8 @@ bool ViewerScreen::decode(const ReceivedFrame& frame) {
 std::optional<ViewTrouble> ViewerScreen::show(const ReceivedFrame& frame, const media::Picture* picture,
                                               const node::Receipt& /*later*/) {
   if (viewer_.on_show == nullptr) return node::kShown;
-  if (picture == nullptr && frame.coverage.still && !reads_details_) {
+  const bool lacks_banner = notes_.elsewhere && passed_through && frame.codec != Codec::kGenerated;
+  if (picture == nullptr && (frame.coverage.still || lacks_banner) && !reads_details_) {
     skip(frame);
     return ViewTrouble::kUnlabelled;
   }

@@ -15,7 +15,8 @@ struct RelayConfig {
   // AF_XDP lets a worker carry 1.8 times as much. It is off because it needs privileges, and passes the
   // machine's firewall and queues by. Turn it on where a relay's cores limit it. See journal/af-xdp.md.
   bool xdp = false;
-  relay::Config core;  // its limits
+  relay::Config core;              // its limits
+  std::optional<uint16_t> site{};  // the one that its command line named, if any
 };
 
 Result<RelayConfig> read_relay_config(const TomlTable& file);

@@ -100,6 +100,8 @@ Result<std::unique_ptr<RelayService>> RelayService::open(EventLoop& loop, RelayC
       load_member_files(config.member, wire::Role::kRelay, Clock().wall(), nullptr,
                         std::bind_front(learn_fleet_key, config.member), delivered);
   if (!member_files) return fail(member_files.error());
+  // A change to the original is only a draft until it is applied.
+  if (is_original(*member_files->city, config.member)) file_watch = FileWatch({});
   std::unique_ptr<RelayService> service(
       new RelayService(loop, std::move(config), std::move(machine), *member_files, std::move(file_watch)));
   if (delivered.root == member_files->city->trust.root().key) service->delivered_ = delivered;
@@ -115,6 +117,9 @@ Result<std::unique_ptr<RelayService>> RelayService::open(EventLoop& loop, RelayC
 // Its own key file may be ahead of the city, which a delivery then brings. No city is taken that goes over to
 // a key which it lacks.
 Result<> RelayService::check_listed(const MemberFiles& member_files) const {
+  if (config_.site && *config_.site != raw(site_))
+    return fail("{}: is the key of site {}, and --site or SIDELINK_SITE says {}",
+                config_.member.identity.string(), raw(site_), *config_.site);
   const wire::Site* listed = member_files.city->find_relay(site_);
   if (listed == nullptr) return fail("{}: has no site {}", config_.member.city.string(), raw(site_));
   if (has_key_of(*listed, member_files.identity) ||

@@ -126,6 +126,7 @@ RelayStatus RelayService::status() const {
           .streams = load.streams,
           .peers = ledger.peers,
           .peers_reachable = ledger.peers_reachable,
+          .peers_heard = numbers_of(ledger.peers_heard),
           .shards = ledger.shards,
           .shards_caught_up = ledger.shards_caught_up,
           .entries_waiting = ledger.entries_waiting,

@@ -65,6 +65,7 @@ struct RelayStatus {
   uint64_t streams = 0;
   uint64_t peers = 0;
   uint64_t peers_reachable = 0;
+  std::vector<uint16_t> peers_heard;  // which those are
   uint64_t shards = 0;
   uint64_t shards_caught_up = 0;
   uint64_t entries_waiting = 0;
@@ -90,14 +91,12 @@ struct RelayStatus {
   double query_cpu_s = 0;     // of the threads that answer queries, since it started
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RelayStatus, trouble, version, cars_by_version, cars_expiring,
-                                                city_version, city_digest, city_records, reload_error,
-                                                uptime_s, time_s, cars, streams, peers, peers_reachable,
-                                                shards, shards_caught_up, entries_waiting, moving,
-                                                disk_failing, file_damaged, shards_without_majority,
-                                                cars_counted, missing, past_cover, shards_stranded, twins,
-                                                datagrams_per_s, cpu_share, hold_ms_p99, resident_bytes,
-                                                cars_by_settings, settings_rank, editions, has_limits, month,
-                                                car_twins, recent, admitted_share, cores_busy, query_cpu_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
+    RelayStatus, trouble, version, cars_by_version, cars_expiring, city_version, city_digest, city_records,
+    reload_error, uptime_s, time_s, cars, streams, peers, peers_reachable, shards, shards_caught_up,
+    entries_waiting, moving, disk_failing, file_damaged, shards_without_majority, cars_counted, missing,
+    past_cover, shards_stranded, twins, datagrams_per_s, cpu_share, hold_ms_p99, resident_bytes,
+    cars_by_settings, settings_rank, editions, has_limits, month, car_twins, recent, admitted_share,
+    cores_busy, query_cpu_s, peers_heard)
 
 }  // namespace sidelink::node

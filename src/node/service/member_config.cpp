@@ -137,11 +137,6 @@ LateRenewal take_stored_renewal(const MemberConfig& config, wire::Identity& own,
   return {};
 }
 
-// The file beside the fleet's key is the original, and every other is a copy that someone may have altered.
-bool is_original(const wire::City& city, const MemberConfig& config) {
-  return wire::load_fleet(config.city.parent_path() / wire::kFleetKeyName, city.trust).has_value();
-}
-
 // The second outlasts the loss of the data folder, but its folder may be read-only.
 std::array<std::filesystem::path, 2> signed_marks(const std::filesystem::path& data,
                                                   const std::filesystem::path& key_file) {
@@ -376,6 +371,10 @@ void note_signed_city(const std::filesystem::path& data, const MemberFiles& file
                   saved.error().message);
 }
 
+bool is_original(const wire::City& city, const MemberConfig& config) {
+  return wire::load_fleet(config.city.parent_path() / wire::kFleetKeyName, city.trust).has_value();
+}
+
 std::optional<wire::Trust> records_of_original(const MemberConfig& config) {
   const Result<wire::City> city = wire::load_city(config.city);
   return city && is_original(*city, config) ? std::optional(city->trust) : std::nullopt;
@@ -388,7 +387,6 @@ RenewalRead read_renewal(const std::filesystem::path& data, wire::Trust known) {
 }
 
 std::vector<std::filesystem::path> files_to_watch(const MemberConfig& config) {
-  if (std::error_code error; exists(config.city.parent_path() / wire::kFleetKeyName, error)) return {};
   return {config.city, config.identity, list_path(config)};
 }
 

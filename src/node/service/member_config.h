@@ -79,10 +79,11 @@ void keep_city(const MemberConfig& config, const wire::City& city);
 // Leaves a mark in the data folder and beside the key file, by which no later start takes an unsigned city
 // file. It waits for the disk.
 void note_signed_city(const std::filesystem::path& data, const MemberFiles& files);
+// The file beside the fleet's key is the original, and every other is a copy that someone may have altered.
+bool is_original(const wire::City& city, const MemberConfig& config);
 // Those of the member's city file as it is now, if that lies beside the fleet's key.
 std::optional<wire::Trust> records_of_original(const MemberConfig& config);
-// The files that a reload reads. There are none beside the fleet's key, where a change is only a draft until
-// it is applied.
+// The files that a reload reads.
 std::vector<std::filesystem::path> files_to_watch(const MemberConfig& config);
 void log_reload(const Result<>& outcome);
 

@@ -72,6 +72,8 @@ Notes notes_for(CarId sender, const Vantage& vantage, SenderTrouble trouble, boo
               lost_reason_for(trouble)};
   if (const auto& seen = vantage.corner)
     notes.corner = {seen->us, seen->turned, seen->camera, seen->looks, seen->corner};
+  notes.elsewhere = vantage.corner || vantage.aside != Aside::kNone ||
+                    (vantage.ahead && vantage.ahead->turn != car::Whereabouts{}.turn);
   return notes;
 }
 

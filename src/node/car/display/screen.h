@@ -21,6 +21,7 @@ struct Notes {
   std::string lost_reason;                  // for when they are not
   std::string refusal;                      // why there will be no video
   std::optional<media::CornerPlan> corner;  // It and its caption are drawn on every screen.
+  bool elsewhere = false;  // It is not the road ahead, so no picture is shown that cannot say so.
 
   bool operator==(const Notes&) const = default;
 };
@@ -45,6 +46,7 @@ class Screen {
     bool caption = true;        // is drawn into its pictures
     bool pieces = false;        // are given to its decoder
     bool regular_keys = false;  // Its decoder may start at any time, and cannot ask for a key frame.
+    bool bare = false;          // Nothing beyond it can be told what to draw.
   };
 
   Screen() : Screen(Traits{}) {}  // one that only counts frames

@@ -170,13 +170,16 @@ bool View::renders(Codec codec) const {
 
 void View::present(const ReceivedFrame& frame, const Way& way) {
   const Busy busy("showing a picture");
+  if (!frame.reference) ++keys_presented_;
+  // Without its banner it could be taken for the road ahead.
+  if ((notes_.corner || (notes_.elsewhere && screen_.traits.bare)) && !renders(frame.codec) &&
+      frame.codec != Codec::kGenerated) {
+    broken_ = true;
+    return note_missed(ViewTrouble::kUnlabelled);
+  }
   if (broken_ && frame.reference) return give_up();
   broken_ = false;
-  if (!frame.reference) ++keys_presented_;
   if (display_.tick_before(decode_time_, system_now())) blank();
-  // Without its banner it could be taken for the road ahead.
-  if (notes_.corner && !renders(frame.codec) && frame.codec != Codec::kGenerated)
-    return note_missed(ViewTrouble::kUnlabelled);
   // The screen's decoder then holds something other than the last frame that was encoded again here.
   if (std::exchange(stream_, frame.stream) != frame.stream || !renders(frame.codec)) plain_key_at_ = kLongAgo;
   way->dimmed = flashes_.dims(system_now());

@@ -250,6 +250,13 @@ ViewTrouble Watches::review(CarId sender, const Watch& watch, Viewing& viewing) 
   if (trouble != ViewTrouble::kNone && watch.unfit(viewing)) trouble = ViewTrouble::kOutput;
   viewing.reason =
       status.refusal.empty() ? explain_view(sender, status.state, trouble, link.senders(now)) : "";
+  if (trouble == ViewTrouble::kUnlabelled && viewing.notes.elsewhere) {
+    trouble = ViewTrouble::kOutput;
+    viewing.reason = fmt::format(
+        "car {} does not show the road ahead, and this output cannot say so on video that is passed through: "
+        "set reencode = true in that car, or read the warning in your own decoder",
+        raw(sender));
+  }
   if (const std::string down = car_.radio_down(); !down.empty()) viewing.reason = down;
   if (!viewing.reason.empty() && viewing.logged.is_news(viewing.reason, now))
     spdlog::warn("watching: {}", viewing.reason);
