@@ -92,7 +92,6 @@ def measure(fleet: FarFleet, console: "subprocess.Popen[bytes]", seconds: float,
     print(f"readings are {due - as_of} apart, and take {readings:.2%} of the relays' work, and polls {polls:.2%}")
     times = [timed(f"/v1/cars/{car}/hours") for car in range(17, 26)]
     print(f"nine cars' hours: {statistics.median(times):.2f} s each, at worst {max(times):.2f}")
-    print(f"today's streams by their senders: {timed('/v1/senders'):.1f} s")
     status = Path(f"/proc/{console.pid}/status").read_text()
     print("the console's memory in kB:", *re.findall(r"(VmHWM|VmRSS):\s*(\d+)", status))
 
@@ -113,8 +112,8 @@ def main() -> int:
     parser.add_argument("--days", type=Path, help="a backup that `ledger_days` wrote, to begin with")
     parser.add_argument("--sites", type=int, default=3)
     parser.add_argument("--cars", type=int, default=4000, help="in streams at each site")
-    parser.add_argument("--seconds", type=float, default=300)
-    parser.add_argument("--no-bill", action="store_true", help="end before the cars stop and the bill is read")
+    parser.add_argument("--seconds", type=float, default=120)
+    parser.add_argument("--no-bill", action="store_true", help="read no bill of the whole fleet")
     parser.add_argument("--tools", type=Path, default=BUILD)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder, closing(FarFleet(
@@ -129,13 +128,14 @@ def main() -> int:
             while subprocess.call([fleet.program, *words.split()], cwd=fleet.folder, stdout=DEVNULL):
                 time.sleep(1)
         if options.cars:
-            fleet.drive(range(options.sites), options.cars, 2 * options.seconds + (600 if options.no_bill else 60))
+            fleet.drive(range(options.sites), options.cars, 600 if options.no_bill else 2 * options.seconds + 120)
         _, others = report_load("with no console", fleet, options.seconds, [])
         with subprocess.Popen([fleet.program, "console"], cwd=fleet.folder) as console:
             try:
                 measure(fleet, console, options.seconds, others)
                 if options.no_bill:
                     return 0
+                print(f"today's streams by their senders: {timed('/v1/senders'):.1f} s")
                 fleet.await_cars()
                 time.sleep(5)
                 return 0 if bill_is_right(fleet) else 1
