@@ -89,7 +89,7 @@ def measure(fleet: FarFleet, console: "subprocess.Popen[bytes]", seconds: float,
     whole, queries = report_load("with a page open", fleet, seconds, ["/v1/sites", "/v1/month"])
     due, as_of = (datetime.fromisoformat(get("/v1/month")[key]) for key in ("next_reading", "as_of"))
     readings, polls = cost / (due - as_of).total_seconds() / whole, max(queries - others, 0) / whole
-    print(f"readings are {due - as_of} apart, and take {readings:.2%} of the relays' work, and polls {polls:.2%}")
+    print(f"of the relays' work, readings {due - as_of} apart take {readings:.2%}, and polls {polls:.2%}")
     times = [timed(f"/v1/cars/{car}/hours") for car in range(17, 26)]
     print(f"nine cars' hours: {statistics.median(times):.2f} s each, at worst {max(times):.2f}")
     status = Path(f"/proc/{console.pid}/status").read_text()
@@ -128,7 +128,8 @@ def main() -> int:
             while subprocess.call([fleet.program, *words.split()], cwd=fleet.folder, stdout=DEVNULL):
                 time.sleep(1)
         if options.cars:
-            fleet.drive(range(options.sites), options.cars, 600 if options.no_bill else 2 * options.seconds + 120)
+            seconds = 600 if options.no_bill else 2 * options.seconds + 120
+            fleet.drive(range(options.sites), options.cars, seconds)
         _, others = report_load("with no console", fleet, options.seconds, [])
         with subprocess.Popen([fleet.program, "console"], cwd=fleet.folder) as console:
             try:

@@ -19,7 +19,7 @@ import time
 import urllib.request
 from bisect import bisect_left
 from collections.abc import Callable
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -66,8 +66,9 @@ class Street:
         seen: Seen = []
 
         def read() -> None:
-            while screen and not screen.closed and len(picture := screen.read(AREA * 3 // 2)) > AREA:
-                seen.append((time.monotonic(), picture))
+            with suppress(ValueError):  # It is closed at the end.
+                while screen and len(picture := screen.read(AREA * 3 // 2)) > AREA:
+                    seen.append((time.monotonic(), picture))
 
         threading.Thread(target=read, daemon=True).start()
         return seen
@@ -132,6 +133,7 @@ def measure_wishes(street: Street, count: int) -> None:
 
     drive(40)
     for trial in range(count):
+        assert seen[-1][1][0] == seen[-1][1][AREA - 1], "it must be a notice, whose corners are alike"
         wished = time.monotonic()
         put(2, "watching/ahead", output="dash")
         drive(10)

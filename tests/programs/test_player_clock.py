@@ -226,7 +226,7 @@ class Flashes(unittest.TestCase):
         self.assertTrue(self.screen.show(picture, self.time + LIFE_S, PLAYER[content], undimmed))
 
     def flashes(self, roads: list[tuple[int, int, int]], undimmed: bool = True) -> float:
-        """The most in a second. The car's notices come before the player's own or after, and some are pale."""
+        """The most in a second. The car's notices come before the player's or after, and some are pale."""
         draw = random.Random(87)
         self.lights.clear()
         self.time += 5
