@@ -72,6 +72,7 @@ struct RelayStatus {
   bool moving = false;
   bool disk_failing = false;
   bool file_damaged = false;
+  uint64_t day_files_lacking = 0;
   uint64_t shards_without_majority = 0;   // too few of their homes are in its reach
   std::vector<uint16_t> missing;          // the sites without which it cannot catch up
   bool past_cover = false;                // with theirs, more disks would be lost than the ledger covers
@@ -97,6 +98,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     entries_waiting, moving, disk_failing, file_damaged, shards_without_majority, cars_counted, missing,
     past_cover, shards_stranded, twins, datagrams_per_s, cpu_share, hold_ms_p99, resident_bytes,
     cars_by_settings, settings_rank, editions, has_limits, month, car_twins, recent, admitted_share,
-    cores_busy, query_cpu_s, peers_heard)
+    cores_busy, query_cpu_s, day_files_lacking, peers_heard)
 
 }  // namespace sidelink::node
