@@ -12,12 +12,12 @@ namespace {
 using record::CellularKind;
 using record::MeteredDatagram;
 
-// What the sender sent and was sent.
-std::vector<MeteredDatagram> run_with(const Scenario& scenario) {
+// What that car sent and was sent. The first is the sender.
+std::vector<MeteredDatagram> run_with(const Scenario& scenario, CarId car = CarId{1}) {
   const ScratchFolder folder;
   EXPECT_TRUE(simulate(scenario, {.folder = folder / "out", .threads = 1}));
   auto all = record::Archive::open(folder / "out").value().read_convoy(0).value().all<MeteredDatagram>();
-  std::erase_if(all, [](const MeteredDatagram& each) { return each.car != CarId{1}; });
+  std::erase_if(all, [&](const MeteredDatagram& each) { return each.car != car; });
   return {all.begin(), all.end()};
 }
 
@@ -45,6 +45,16 @@ TEST(Limits, AStreamThatBeginsStoppedGoesOnThoughNoRequestWakesItsSender) {
   const std::vector<MeteredDatagram> all = run_with(with_only_its_sender_stopped(scenario, {2, 8}));
   EXPECT_EQ(count_between(all, CellularKind::kNotice, 5s, 8s), 0);
   EXPECT_GT(count_between(all, CellularKind::kNotice, 16s, 20s), 3);
+}
+
+// It may have been stopped too, and the relay that it asks first may be dead.
+TEST(Limits, AReceiverAsksForItsSettingsAsSoonAsItsSenderHasStopped) {
+  const Scenario scenario = scenario_from(R"(
+    duration_s = 6
+    direct = {fade_loss = 0, burst_loss = 0}
+    convoys = [{count = 1, cars = 2}])");
+  const std::vector<MeteredDatagram> all = run_with(with_only_its_sender_stopped(scenario, {2, 6}), CarId{2});
+  EXPECT_GT(count_between(all, CellularKind::kHandshake, 2s, 3500ms), 0);
 }
 
 TEST(Limits, ASenderStopsAtItsReserveAndGoesOnInTheNextMonth) {

@@ -208,6 +208,12 @@ TEST(FoundSeed, AStreamAtTheLeastRateOnSlotsGetsRepairsOnceAllHasHealed) {
   for (uint64_t other = 1; other <= 12; scenario.seed = other++) expect_no_stall(scenario);
 }
 
+// Its sender stops first, and the relay that it then asks is dead.
+TEST(FoundSeed, AStoppedReceiverHearsOfItInTime) {
+  EXPECT_THAT(judged_run(with_drawn_limits(random_scenario(83000001005), 1), 1).verdict,
+              testing::Not(testing::HasSubstr("[budget.not_barred]")));
+}
+
 TEST(ShortStreams, NoneWaitsWhileOnlyOneOtherIsOnTheAir) {
   expect_no_breach_in_search(991000770, "failover.waited_though_channel_had_room");
 }

@@ -50,8 +50,11 @@ void RelayInquiry::end() {
   paused_ = nullptr;
 }
 
+// If only the sender has stopped, the fleet may have stopped us too, and our path ended before it could say
+// so.
 void RelayInquiry::set_paused(Allowance* funds, Instant now) {
-  if (std::exchange(paused_, funds) == nullptr && funds != nullptr) due_ = now + kSilenceMax;
+  if (std::exchange(paused_, funds) == nullptr && funds != nullptr)
+    due_ = now + (link_.pause() ? kSilenceMax : kRepeatGap);
 }
 
 void RelayInquiry::on_video(size_t bytes, Instant arrived) {
@@ -72,7 +75,7 @@ int64_t RelayInquiry::spent_lately_max(Instant now) const {
 void RelayInquiry::on_cellular(const RelayLink::Delivery& delivery) {
   if (delivery.place.stream != stream_ || delivery.kind == wire::Kind::kRepair) return;
   const bool own = delivery.place.sender == context_.id();
-  due_ = delivery.arrived + (own ? kInquiryGap : kSilenceMax);
+  if (own || paused_ == nullptr) due_ = delivery.arrived + (own ? kInquiryGap : kSilenceMax);
   news_.note_heard(delivery.place.site, delivery.arrived);
   seated_ = seated_ || !own;
   if (!own) return;
