@@ -38,7 +38,7 @@ struct StallingPort : Port {
   }
   Unaired take_unaired() override { return {std::exchange(dropped_bytes, 0), false, stuck_bytes}; }
   void flush() override {
-    if (std::ranges::count(sent, wire::Kind::kResend, wire::kind_of) > 0 && before_resend) before_resend();
+    if (std::ranges::count(sent, held_up, wire::kind_of) > 0 && meanwhile) meanwhile();
   }
 
   Batch receive() override {
@@ -61,7 +61,8 @@ struct StallingPort : Port {
   size_t stuck_bytes = 0;
   size_t* video_goes_to = nullptr;  // one of those, and not the air
   Duration stall{};
-  std::function<void()> before_resend;
+  wire::Kind held_up{};  // `meanwhile` is called just before such a datagram leaves
+  std::function<void()> meanwhile;
   Bytes held;
   Arrival arrival;
 };
@@ -160,7 +161,18 @@ TEST(CarProcess, KeepsDeadlinesRightThoughASuspendWasTimedWrongly) {
   EXPECT_GT(pair.life_max(), kFrameDeadline - 2ms);
 }
 
-struct SendingProcess : testing::Test, Link {};
+struct SendingProcess : testing::Test, Link {
+  // Only the receiver runs for that long. Gives the datagrams that then wait for the sender.
+  size_t stall_sender(car::Car& receiver, Duration span) {
+    for (const Instant end = clock_.time + span; clock_.time < end; clock_.time += 200us) {
+      receiver.tick(clock_.time);
+      receiver.veil_output();
+      for (Bytes& datagram : std::exchange(receiver.output().direct, {}))
+        direct_.waiting.emplace_back(clock_.time + 400us, std::move(datagram));
+    }
+    return direct_.waiting.size();
+  }
+};
 
 TEST_F(SendingProcess, TellsOfANeedForAKeyFrameWithoutWaitingForTheNextFrame) {
   CarProcess sender(loop_, clock_, {direct_, {Address{}}, cellular_}, config_of(1),
@@ -189,15 +201,9 @@ TEST_F(SendingProcess, ThatIsStalledBeforeAResendLeavesAnswersNoRequestFromMeanw
   sender.change().start_streaming(camera_.info());
   ASSERT_TRUE(receiver.watch(CarId{1}, clock_.time));
   size_t requests_meanwhile = 0;
-  direct_.before_resend = [&] {
-    if (requests_meanwhile > 0) return;
-    for (const Instant end = clock_.time + 12ms; clock_.time < end; clock_.time += 200us) {
-      receiver.tick(clock_.time);
-      receiver.veil_output();
-      for (Bytes& datagram : std::exchange(receiver.output().direct, {}))
-        direct_.waiting.emplace_back(clock_.time + 400us, std::move(datagram));
-    }
-    requests_meanwhile = direct_.waiting.size();
+  direct_.held_up = wire::Kind::kResend;
+  direct_.meanwhile = [&] {
+    if (requests_meanwhile == 0) requests_meanwhile = stall_sender(receiver, 12ms);
   };
   for (int frame = 0; frame < 30; ++frame) {
     ASSERT_TRUE(sender.send_frame(*camera_.next(clock_.time, sender.references(clock_.time))));
@@ -206,6 +212,23 @@ TEST_F(SendingProcess, ThatIsStalledBeforeAResendLeavesAnswersNoRequestFromMeanw
   }
   EXPECT_GT(requests_meanwhile, 1U);
   EXPECT_EQ(sender.core().counters()[car::Counter::kPacketsResent], 1U);
+}
+
+TEST_F(SendingProcess, ThatIsStalledBeforeAFrameLeavesAnswersNoRequestFromMeanwhile) {
+  CarProcess sender(loop_, clock_, {direct_, {Address{}}, cellular_}, config_of(1),
+                    [](const ReceivedFrame&) {});
+  car::Car receiver(config_of(2), entropy_, clock_.wall(), clock_.time);
+  sender.change().start_streaming(camera_.info());
+  ASSERT_TRUE(receiver.watch(CarId{1}, clock_.time));
+  direct_.held_up = wire::Kind::kVideo;
+  for (int frame = 0; frame < 30; ++frame) {
+    if (frame == 29) direct_.meanwhile = [&] { stall_sender(receiver, 20ms); };
+    ASSERT_TRUE(sender.send_frame(*camera_.next(clock_.time, sender.references(clock_.time))));
+    direct_.meanwhile = nullptr;
+    for (const Instant end = clock_.time + 33ms; clock_.time < end;) step(receiver, clock_.time, sender);
+  }
+  EXPECT_GT(sender.core().counters()[car::Counter::kRefusedPremature], 0U);
+  EXPECT_EQ(sender.core().counters()[car::Counter::kPacketsResent], 0U);
 }
 
 TEST_F(SendingProcess, AndItsViewerSpendNothingUntilVideoHasLeftTheRadio) {

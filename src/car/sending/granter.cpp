@@ -116,6 +116,7 @@ void Granter::begin_frame(const SourceFrame& frame, Instant now) {
     weigh_strain(frames_.front(), now);
     if (context_.policy().direct_resend) resender_.note_need(frames_.front().lost_outside_bursts(), now);
   }
+  finished_at_ = kNever;
   frames_.push_back({.number = frame.number,
                      .deadline = frame.capture + kFrameDeadline,
                      .small = small,
@@ -141,12 +142,21 @@ void Granter::finish_frame(Instant capture, size_t bytes, Instant now) {
   // After small frames, receivers expect this one to be over sooner than it can be.
   if (!frame.small && now - small_last_ < kCaptureGapMax) lateness = kFirstPacketSeen;
   frame.finished = true;
+  finished_at_ = now;
   frame.unseen_until = now + std::clamp(2 * lateness, 0us, kFirstPacketSeen);
   resender_.earn(bytes);
   context_.troubles.repairs.stopped_for_size = std::ranges::any_of(fortunes_, [&](const auto& each) {
     const Lateness late = each.second.journeys.lateness(now);
     return late.stopped && !late.in_doubt;
   });
+}
+
+// The time for which we were held up between the clock and the radio makes the frame later still.
+void Granter::note_sent(Instant now) {
+  const Instant finished = std::exchange(finished_at_, kNever);
+  if (finished == kNever || frames_.empty()) return;
+  Instant& until = frames_.back().unseen_until;
+  until = now + std::min(until - finished + 2 * (now - finished), kFirstPacketSeen);
 }
 
 void Granter::on_resend(ByteView packet) {

@@ -50,6 +50,7 @@ class Granter {
   void begin_frame(const SourceFrame& frame, Instant now);
   void keep(SealedPackets made, Instant now);
   void finish_frame(Instant capture, size_t bytes, Instant now);
+  void note_sent(Instant now);  // the driver has given the radio all our output
   void forget_all() { frames_.clear(); }
   // A packet goes on the direct link first, so no frame is repaired that a dead radio was given a part of.
   void set_radio_dead(bool dead) { radio_dead_ = dead; }
@@ -115,6 +116,7 @@ class Granter {
   RecentRefusals refusals_;
   std::deque<SentFrame> frames_;
   std::optional<Duration> encode_time_;  // from capture to sending a frame's last piece, smoothed
+  Instant finished_at_ = kNever;         // the newest frame, until the driver has sent it
   Instant last_capture_ = kLongAgo;
   Duration last_gap_{};
   bool radio_dead_ = false;

@@ -24,6 +24,7 @@ class Sender {
   void skip_frame(Instant now);
   ReferenceState references(Instant capture);
   bool key_wanted(Instant capture) const { return references_.key_wanted(capture); }
+  void note_sent(Instant now) { granter_.note_sent(now); }
   void note_unaired(size_t video_bytes, bool radio_dead);
   void note_waiting_video(size_t bytes, Instant now);
   void stop() { stopped_ = true; }  // no frame will follow

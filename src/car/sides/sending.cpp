@@ -91,6 +91,7 @@ void SendingSide::keep_to_limit(Instant now) {
 
 void SendingSide::note_sent(Instant now) {
   parts_.context.resends_sent_at = std::min(parts_.context.resends_sent_at, now);
+  if (parts_.outbound.sender) parts_.outbound.sender->note_sent(now);
 }
 
 void SendingSide::note_unaired(size_t video_bytes, bool dead, Instant now) {
