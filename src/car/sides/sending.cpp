@@ -120,6 +120,11 @@ ReferenceState SendingSide::references(Instant capture) {
   return {};
 }
 
+Duration SendingSide::radio_wait() const {
+  const std::optional<Slots>& slots = parts_.context.policy().channel.slots;
+  return slots ? slots->window : 0us;
+}
+
 bool SendingSide::key_wanted(Instant now) const {
   const std::optional<Sender>& sender = parts_.outbound.sender;
   return receiver_count() > 0 && (!sender->continues(now) || sender->key_wanted(now));

@@ -30,6 +30,7 @@ class SendingSide {
   void note_waiting_video(size_t bytes, Instant now);
   // Call it once for each frame, before encoding it. It moves the budget and the choice of sizes on.
   ReferenceState references(Instant capture);
+  Duration radio_wait() const;         // for which the radio may keep video, even on an idle channel
   bool key_wanted(Instant now) const;  // by a receiver
   Result<> send_frame(const SourceFrame& given, Instant now);
   // While nobody watches, a picture need not be encoded. Call skip_frame() for it instead, so that offers go

@@ -78,8 +78,8 @@ Result<> Camera::capture(RunTime now) {
   const Instant instant = context_.plan.clock.read(time);
   const ReferenceState wanted = car_.references(instant);
   const bool narrows = context_.video.adapts() && (context_.video.built_in || !context_.video.file.empty());
-  const Duration allowed =
-      media::EncodingPace::time_allowed(now - time, from_seconds(1 / context_.video.fps));
+  const Duration allowed = media::EncodingPace::time_allowed(now - time, car_.core().radio_wait(),
+                                                             from_seconds(1 / context_.video.fps));
   const double area_max = narrows ? pace_.area_max(allowed) : 1;
   return encode({time, instant, wanted, area_max}, in_memory);
 }

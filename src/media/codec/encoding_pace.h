@@ -11,10 +11,10 @@ namespace sidelink::media {
 
 class EncodingPace {
  public:
-  // Encoding may take half of the time that a picture of that age has left, and must end well before the
-  // next.
-  static Duration time_allowed(Duration age, Duration frame_gap) {
-    return std::min((kFrameDeadline - age) / 2, frame_gap * 3 / 4);
+  // Encoding may take half of the time that a picture of that age has left besides its wait for the radio,
+  // and must end well before the next.
+  static Duration time_allowed(Duration age, Duration radio_wait, Duration frame_gap) {
+    return std::min((kFrameDeadline - age - radio_wait) / 2, frame_gap * 3 / 4);
   }
 
   // For EncodeRequest::area_max. `time` is what encoding may take.

@@ -31,6 +31,7 @@ PictureStream::PictureStream(EventLoop& loop, CarProcess& car, Feed& feed,
       settings_(settings),
       floor_bytes_per_s_(settings.floor_bytes_per_s()),
       frame_gap_(from_seconds(1 / settings.format.fps)),
+      radio_wait_(car.core().radio_wait()),
       horizon_memory_(settings.horizon_file, encoder_->finder()),
       liveness_(settings.sketches_file, std::bind_front(&Feed::note_disk_trouble, &feed)),
       stream_(loop, car, feed, encoder_->info()) {
@@ -77,7 +78,7 @@ Result<> PictureStream::send(const media::Picture& picture, Instant capture,
   if (!receivers) return {};
 
   const Instant began = system_now();
-  const Duration time = media::EncodingPace::time_allowed(began - capture, frame_gap_);
+  const Duration time = media::EncodingPace::time_allowed(began - capture, radio_wait_, frame_gap_);
   media::EncodeRequest request{capture, *receivers, feed_.horizon(), pace_.area_max(time)};
   Duration waited{};  // for the sensor, which says nothing of this computer's speed
   if (await_rows) {

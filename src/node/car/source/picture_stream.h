@@ -37,6 +37,7 @@ class PictureStream {
   double floor_bytes_per_s_;  // that the stream counts on
   Instant floor_needed_at_;   // when a picture could last fill no more
   const Duration frame_gap_;
+  const Duration radio_wait_;
   media::EncodingPace pace_;
   HorizonMemory horizon_memory_;
   LastingLiveness liveness_;
