@@ -21,8 +21,9 @@ enum class RelayState : uint8_t {
   kReserve,       // any other
   kPolled,        // the receiver hears no summons and tries by itself, so calls look for its tries
   kSwept,         // the receiver has had no relay for longer than a failover takes
-  kFailing,       // small messages come through, and repairs do not
-  kScouted,       // the sender's own round trip is too slow for any repair, so it calls alone until that ends
+  kReturned,  // the receiver has no relay, and this one has just answered again, so the promised time runs
+  kFailing,   // small messages come through, and repairs do not
+  kScouted,   // the sender's own round trip is too slow for any repair, so it calls alone until that ends
 
   // The receiver has a good relay.
   kUnconfirmed,  // it is kept and was good, but has not been tried since the last trouble
@@ -56,6 +57,7 @@ inline constexpr TryPace pace_of(RelayState state) {
       TryPace{kRepeatGap, kRepeatGap, 2 * kRoundGap},                   // kReserve
       TryPace{0us, kRepeatGap, kRepeatGap},                             // kPolled
       TryPace{0us, kRoundGap, kRoundGap, 0.15, kFoundInTimeGap},        // kSwept
+      TryPace{0us, kRepeatGap, kRepeatGap},                             // kReturned
       TryPace{0us, kRepeatGap, 2 * kRoundGap, 0.2, kFailingTryGapMax},  // kFailing
       TryPace{0us, kRepeatGap, kFoundInTimeGap - 100ms},                // kScouted
       TryPace{0us, kRepeatGap, kRepeatGap},                             // kUnconfirmed

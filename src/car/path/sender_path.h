@@ -115,6 +115,8 @@ class SenderPath {
   struct Way {
     Instant attached = kLongAgo;    // the last attach was sent
     Instant opened = kLongAgo;      // and the newest that has been answered
+    bool silent = false;            // the attach before the last had no answer
+    Instant returned = kLongAgo;    // the answer that ended such a silence
     Instant open_until = kLongAgo;  // the relay keeps our session so long
     bool fresh = false;             // an attach has been answered, and no call has followed
     Instant asked = kNever;         // the oldest call that has no reply

@@ -100,7 +100,11 @@ void SenderPath::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
     budget_.spend(-RelayLink::unused_by_reply(delivery.message.probes.size()));
   // A call that was lost may have had credentials.
   const bool strangers = reply.strangers || (attached && way.asked != kNever);
-  if (attached) way = {.attached = way.attached, .opened = delivery.asked, .fresh = true};
+  if (attached)
+    way = {.attached = way.attached,
+           .opened = delivery.asked,
+           .returned = way.silent ? now : way.returned,
+           .fresh = true};
   news_.note_heard(site, delivery.arrived);
   way.open_until =
       std::max(way.open_until, delivery.asked + (way.fresh ? kUnusedSessionLasts : kSessionLasts));

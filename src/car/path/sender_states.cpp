@@ -37,6 +37,7 @@ RelayState SenderPath::state_in_trouble(const Peer& peer, size_t rank, Instant n
   // Where all relays are slow, receivers still gather at the sender's own, and share its calls.
   const bool needs_echo = site == peer.next.site || (site == link_.home() && grade == Grade::kNone);
   const bool slow = peer.best == Grade::kSlow || grade == Grade::kSlow;
+  if (peer.best == Grade::kNone && now - kFailoverMax < ways_.at(site).returned) return kReturned;
   if (peer.stranded(now) && !is_preferred(site)) return kSwept;
   if (peer.news.blind && peer.best == Grade::kNone && open) return kPolled;
   if (has_path && open && !needs_echo && ways_.at(site).took >= kFrameDeadline) return kScouted;

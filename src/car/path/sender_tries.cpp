@@ -121,6 +121,7 @@ bool SenderPath::can_wait(const Peer& peer, size_t rank, Instant now) const {
 
 bool SenderPath::attach(SiteId site, int64_t kept, Instant now) {
   if (!link_.attach({place(site), budget_, kept}, now)) return false;
+  ways_[site].silent = ways_[site].opened < ways_[site].attached;
   ways_[site].attached = attached_ = now;
   ways_[site].open_until = kLongAgo;
   news_.note_asked(site, now);
