@@ -35,6 +35,18 @@ TEST(NrV2x, RequestsKeepOutOfAFrameOfMoreBlocksThanCanBeReserved) {
   EXPECT_LT(frames["missed_share"].get<double>(), 0.02);
 }
 
+// A whole picture would be ready after 28 ms, and might then wait for 20.
+TEST(NrV2x, ASlowEncoderLeavesTimeForTheRadiosWindow) {
+  const auto frames = judged_run(scenario_from(R"(
+    duration_s = 8
+    video = {built_in = true, adaptive = true, capture_ms = 8, encode_ms = 20, decode_ms = 2.5}
+    direct = {delay_ms = [0.3, 0.9], burst_loss = 0, nr_v2x = {window_ms = 20}}
+    convoys = [{count = 4, channel = 1}])"),
+                                 1)
+                          .summary["frames"];
+  EXPECT_LT(frames["missed_share"].get<double>(), 0.1);
+}
+
 TEST(NrV2x, ReservationsKeepStreamsApart) {
   EXPECT_LT(missed_on_clean_air(3, ""), missed_on_clean_air(3, "described = false") / 2);
 }

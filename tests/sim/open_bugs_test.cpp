@@ -195,12 +195,28 @@ TEST(KnownBugOfTheSearch, ALoneFastStreamOnSlotsHasNoRescues) {
   expect_known_breach_in_search(93000003781, "failover.rescues_stopped");
 }
 
-void expect_no_stall(const Scenario& scenario) {
+std::vector<std::string> stalls_of(const Scenario& scenario) {
   const ScratchFolder folder;
-  ASSERT_TRUE(simulate(scenario, {folder / "out", 1}));
-  ASSERT_TRUE(check::judge(folder / "out", 1, [&](const check::Convoy& convoy) {
-    EXPECT_THAT(find_stalls(scenario, convoy), testing::IsEmpty()) << "seed " << scenario.seed;
+  std::vector<std::string> stalls;
+  EXPECT_TRUE(simulate(scenario, {folder / "out", 1}));
+  EXPECT_TRUE(check::judge(folder / "out", 1, [&](const check::Convoy& convoy) {
+    std::ranges::move(find_stalls(scenario, convoy), std::back_inserter(stalls));
   }));
+  return stalls;
+}
+
+void expect_no_stall(const Scenario& scenario) {
+  EXPECT_THAT(stalls_of(scenario), testing::IsEmpty()) << "seed " << scenario.seed;
+}
+
+// Its journeys happen to average 30 ms, so each repair is likelier to be late than not, and is refused.
+TEST(KnownBugOfTheSearch, ASoundCellWhoseJourneysHappenToBeSlowHasNoRepairForSeconds) {
+  Scenario scenario = random_scenario(83000001386);
+  std::vector<std::string> stalls;
+  for (uint64_t other = 1; other <= 200 && stalls.empty(); scenario.seed = other++)
+    stalls = stalls_of(scenario);
+  known_bug(
+      [&] { EXPECT_THAT(stalls, testing::Not(testing::Contains(testing::HasSubstr("gets no repair")))); });
 }
 
 TEST(FoundSeed, AStreamAtTheLeastRateOnSlotsGetsRepairsOnceAllHasHealed) {
