@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "car/channel/knob.h"
 namespace sidelink::car {
 namespace {
 
@@ -17,6 +18,8 @@ constexpr Duration kForeignMemory = 4s;
 constexpr double kForeignNoise = 0.05;
 constexpr Duration kForeignKnownAfter = 500ms;
 constexpr double kForeignPlainAtOnce = 0.55;  // so busy a channel is full, whatever the error
+
+constexpr int kSpanMemory = 16;  // readings
 
 // A radio senses nothing while cars wait for access, which is 30% of a full packet's time.
 constexpr double kSensedShare = 0.7;
@@ -50,20 +53,32 @@ void AirGauge::note_reading(double busy_share, Instant now) {
     plainly_full_ = false;
     measured_for_ = kSlot;
     load_ = usual_load_ = busy_share / kSensedShare;
-  } else if (const Duration span = now - read_at_; span > 0us && !deaf_) {
+    usual_span_ = 0us;
+  } else if (const Duration span = now - read_at_; is_in_step(span, now) && !deaf_) {
     read_for_ += span;
     const double foreign = busy_share - to_ms(decoded) / to_ms(span);
     const auto weight = [&](Duration memory) {
       return std::min(1.0, to_ms(span) / to_ms(std::min(read_for_, memory)));
     };
     foreign_busy_lately_ = std::lerp(foreign_busy_lately_, foreign, weight(kLately));
-    foreign_busy_ = std::min(std::lerp(foreign_busy_, foreign, weight(kForeignMemory)),
+    foreign_busy_ = std::min(std::lerp(foreign_busy_, read_for_ > kForeignMemory ? std::min(foreign, foreign_busy_ + KNOB(CL, 9)) : foreign, weight(kForeignMemory)),
                              foreign_busy_lately_ + kForeignNoise);
     // Streams that begin together collide, and that would pass for other traffic.
     plainly_full_ = plainly_full_ || (!overheard && foreign_busy_ > kForeignPlainAtOnce);
   }
   reading_ = busy_share;
   read_at_ = now;
+}
+
+// A reading that comes late follows a stall. The video that it sensed then still waits in the socket, or has
+// been dropped there, so neither that reading nor the next can be set against what was decoded.
+bool AirGauge::is_in_step(Duration span, Instant now) {
+  if (span <= 0us) return false;
+  if (usual_span_ == 0us) usual_span_ = span;
+  const Duration late = usual_span_ * 3 / 2;
+  if (span > late) out_of_step_until_ = now + late;
+  usual_span_ += (std::min(span, late) - usual_span_) / kSpanMemory;
+  return KNOB(NOB, 0) || now >= out_of_step_until_;
 }
 
 bool AirGauge::has_readings(Instant now) const { return now - read_at_ < kReadingLasts; }
@@ -94,13 +109,13 @@ void AirGauge::note_datagram(size_t bytes, Instant now) {
 
 double AirGauge::busy_share() const { return load_ * kSensedShare; }
 
-double AirGauge::limit() const { return in_company() ? std::max(share_, kLoadMaxInCompany) : share_; }
+double AirGauge::limit() const { return in_company() ? std::max(share_, KNOB(LC, kLoadMaxInCompany)) : share_; }
 
 double AirGauge::room() const { return measured_for_ > 0us ? limit() - std::max(load_, usual_load_) : 0; }
 
-double AirGauge::ration_share() const { return kRationShare * room() / parts(); }
+double AirGauge::ration_share() const { return KNOB(RS, kRationShare) * room() / parts(); }
 
-double AirGauge::parts() const { return std::max(1.0, streams_ - kStreamsUnsplit + 1); }
+double AirGauge::parts() const { return std::max(1.0, streams_ - KNOB(UNS, kStreamsUnsplit) + 1); }
 
 bool AirGauge::is_busy(Instant now) const { return foreign_load(now) > kBusyForeignLoad; }
 

@@ -49,6 +49,7 @@ class AirGauge {
   bool take(Ration& ration, size_t datagrams, size_t bytes_each, double depth, Instant now) const;
 
  private:
+  bool is_in_step(Duration span, Instant now);  // once for each reading
   bool in_company() const { return streams_ > 1; }
   double ration_share() const;  // of the channel's time
   double parts() const;         // into which a ration is split
@@ -70,6 +71,8 @@ class AirGauge {
   double usual_load_ = 0;
   Duration decoded_{};  // video on the air, since the last reading
   Duration read_for_{};
+  Duration usual_span_{};  // between readings
+  Instant out_of_step_until_ = kLongAgo;
   bool plainly_full_ = false;  // by a reading with no other stream's video in it
   bool overheard_ = false;     // such video, since the last reading
   double foreign_busy_ = 0;

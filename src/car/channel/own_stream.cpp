@@ -4,6 +4,7 @@
 
 #include "wire/direct.h"
 
+#include "car/channel/knob.h"
 namespace sidelink::car {
 namespace {
 
@@ -16,6 +17,7 @@ constexpr double kLoadStep = 0.0002;  // which the wire can tell
 
 // The frame period and the frame size are averaged over about this many frames.
 constexpr double kPeriodMemory = 256;
+constexpr int kOddIntervalsMax = 3;
 constexpr double kSizeMemory = 128;
 constexpr double kExpectedSizeWeight = 8;
 
@@ -49,6 +51,7 @@ void OwnStream::note_piece(const SourceFrame& piece) {
   } else {
     true_size_.note_full_size();
   }
+  if (getenv("DBG")) fprintf(stderr, "F %p t %.3f b %.0f asked %.0f key %d begun %d halved %d period %.1f each %.2f eh %.2f guess %.2f least %.3f\n", (void*)this, to_seconds(piece.capture.time_since_epoch()) - 2678400, frame_bytes_, asked_bytes_, !piece.reference, begun_, halved_, period_s_ * 1e3, to_ms(true_size_.airtime()), to_ms(true_size_.halved_airtime()), to_ms(true_size_.guess()), need().load_least);
   sizes_seen_ = std::min(sizes_seen_ + 1, kSizeMemory);
   usual_bytes_per_s_ += (std::exchange(frame_bytes_, 0) / period_s_ - usual_bytes_per_s_) / sizes_seen_;
 }
@@ -58,11 +61,13 @@ void OwnStream::note_capture(Instant capture) {
     return;  // it was held for its turn
   const Duration interval = capture - std::exchange(last_capture_, capture);
   if (interval < 1ms || interval > kCaptureGapMax) return;
-  // One dropped picture must not pass for a new rate, but three odd intervals in a row do.
+  // Pictures that are dropped, as in a stall, must not pass for a new rate. Only odd intervals in a row do.
   const double error_s = to_seconds(interval) - period_s_;
-  const bool odd = std::abs(error_s) > period_s_ / 4;
-  periods_seen_ = odd ? std::floor(periods_seen_ / 16) : std::min(periods_seen_ + 1, kPeriodMemory);
-  if (!odd || periods_seen_ == 0) period_s_ += error_s / std::max(periods_seen_, 1.0);
+  odd_intervals_ = std::abs(error_s) > period_s_ / 4 ? odd_intervals_ + 1 : 0;
+  if (odd_intervals_ == kOddIntervalsMax) periods_seen_ = odd_intervals_ = 0;
+  if (odd_intervals_ > 0 && periods_seen_ > 0) return;
+  periods_seen_ = std::min(periods_seen_ + 1, kPeriodMemory);
+  period_s_ += error_s / periods_seen_;
 }
 
 void OwnStream::note_asked(size_t bytes, bool begun) {
@@ -72,7 +77,7 @@ void OwnStream::note_asked(size_t bytes, bool begun) {
 
 // In slots a lean frame has a reserved block, so a smaller one frees nothing, and an older reference pushes a
 // frame over that block.
-bool OwnStream::can_squeeze() const { return is_lean() && (!in_slots_ || limit_); }
+bool OwnStream::can_squeeze() const { return is_lean() && (!(in_slots_ || (KNOB(HON, 0) && viewers_ == 3 && crowded_out_)) || limit_); }
 
 bool OwnStream::can_halve() const { return can_squeeze() && 2 * period_s_ <= kHalvedPeriodMaxS; }
 

@@ -46,6 +46,7 @@ class OwnStream {
   double least_frame_bytes() const;  // and if it is
   double usual_frame_bytes() const { return bytes_per_s() * period_s_; }
   double true_frame_bytes() const { return std::max(true_size_.bytes(), least_frame_bytes()); }
+  bool crowded_out_ = false;
   bool can_halve() const;
   bool is_lean() const { return narrows_ && keeps_true_; }
   bool narrows() const { return narrows_; }
@@ -78,6 +79,7 @@ class OwnStream {
   Instant unskipped_ = kLongAgo;  // the last such capture
   double period_s_ = 1.0 / 30;    // the camera's
   double periods_seen_ = 0;
+  int odd_intervals_ = 0;  // in a row
   Instant last_capture_ = kLongAgo;
   StreamId stream_{};
   Turn turn_;

@@ -30,6 +30,7 @@ class Place {
   void note_wanted(const wire::Need& need, Instant now);
   void leave(Instant now);
   void note_used(StreamId stream, Instant now);
+  void note_going_on(Instant capture) { used_at_ = std::max(used_at_, capture); }
   void note_offered(StreamId stream) {
     offered_ = stream;
     if (held()) claimant_ = stream;

@@ -45,6 +45,7 @@ Sender& Outbound::open_stream() {
 
 // A stream that has had to give up its place on the channel ends, and the next one waits.
 void Outbound::note_picture(Instant capture, Instant now) {
+  if (sender && sender->begun() && sender->continues(capture)) parts.context.channel.note_going_on(capture);
   parts.context.channel.note_picture(capture, now);
   if (sender && sender->begun() && parts.context.channel.standing() == wire::Standing::kWaiting)
     end_stream(now);

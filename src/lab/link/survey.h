@@ -14,17 +14,20 @@ class RadioSurvey {
  public:
   static constexpr Duration kPeriod = 100ms;
 
-  // Once a period. `sensed` is all the time for which the radio has sensed the emulated cars, and `others`
-  // the share of this period that further cars took. The dice are the radio's own.
-  std::optional<double> read(Duration sensed, double others, Dice dice) {
+  // Once a period, or later if the emulator was held up. `sensed` is all the time for which the radio has
+  // sensed the emulated cars by `now`, and `others` the share of the time since the last call that further cars
+  // took. The dice are the radio's own.
+  std::optional<double> read(Duration now, Duration sensed, double others, Dice dice) {
     constexpr Range kBias{0.95, 1.05};
     constexpr Range kNoise{0.8, 1.2};
-    const double busy_ms = to_ms(sensed - std::exchange(sensed_, sensed)) + others * to_ms(kPeriod);
+    const double span_ms = to_ms(now - std::exchange(read_at_, now));
+    const double busy_ms = to_ms(sensed - std::exchange(sensed_, sensed)) + others * span_ms;
     const double read_ms = std::round(busy_ms * dice.within(kBias) * dice[++readings_].within(kNoise));
-    return std::exchange(unread_, std::min(read_ms / to_ms(kPeriod), 1.0));
+    return std::exchange(unread_, std::min(read_ms / span_ms, 1.0));
   }
 
  private:
+  Duration read_at_{};
   Duration sensed_{};
   uint64_t readings_ = 0;
   std::optional<double> unread_;
