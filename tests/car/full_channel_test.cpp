@@ -97,6 +97,18 @@ TEST_F(FullChannel, ALoneStreamShrinksOnlyWhereOtherTrafficFillsTheChannelAndSoo
   EXPECT_LT(fair_mbps(), 1);
 }
 
+TEST_F(FullChannel, FirstReadingsCostNoStreamItsLeastRate) {
+  const auto colliding = [&] {
+    hear(100, 6, Standing::kSending, Wish::kOrdinary);
+    channel.air().note_video(1200);
+    channel.air().note_reading(0.5, now);
+  };
+  run(1s, colliding);
+  EXPECT_GT(fair_mbps(), 0.5);
+  run(1s, colliding);
+  EXPECT_LT(fair_mbps(), 0.3);
+}
+
 TEST(AirGauge, FirstReadingsAreNotBelievedWhileStreamsCollide) {
   AirGauge gauge({});
   Instant now{1h};
@@ -105,6 +117,50 @@ TEST(AirGauge, FirstReadingsAreNotBelievedWhileStreamsCollide) {
     gauge.note_reading(0.9, now);
   }
   EXPECT_EQ(gauge.foreign_load(now), std::nullopt);
+}
+
+// The video that the radio sensed meanwhile was dropped at the socket.
+TEST(AirGauge, AStallDoesNotMakeVideoPassForOtherTraffic) {
+  AirGauge gauge({});
+  Instant now{1h};
+  for (int reading = 0; reading < 50; ++reading) {
+    for (int packet = 0; packet < 60; ++packet) gauge.note_video(1200);
+    gauge.note_reading(0.5, now += 100ms);
+  }
+  const double before = gauge.foreign_load(now).value();
+  gauge.note_reading(0.5, now += 900ms);
+  EXPECT_NEAR(gauge.foreign_load(now).value(), before, 0.01);
+}
+
+TEST(AirGauge, ReadingsThatBecomeRareAreFollowedAgain) {
+  AirGauge gauge({});
+  Instant now{1h};
+  for (int reading = 0; reading < 50; ++reading) gauge.note_reading(0.07, now += 100ms);
+  for (int reading = 0; reading < 30; ++reading) gauge.note_reading(0.35, now += 1s);
+  EXPECT_NEAR(gauge.foreign_load(now).value(), 0.5, 0.02);
+}
+
+TEST_F(FullChannel, StallsThatFollowEachOtherDoNotPassForASlowerCamera) {
+  run(1s, [] {});
+  for (int stall = 0; stall < 5; ++stall) {
+    now += 4 * kPeriod;
+    run(kPeriod, [] {});
+    EXPECT_NEAR(to_ms(channel.period()), to_ms(kPeriod), 0.1);
+    run(2 * kPeriod, [] {});
+  }
+}
+
+TEST_F(FullChannel, AWaitingStreamDoesNotClaimWhatTheLastOneTookInTrouble) {
+  const auto claim_after_keys = [&](bool begun) {
+    for (int frame = 0; frame < 60; ++frame) {
+      channel.note_asked(kSqueezedFrameBytes, begun);
+      channel.note_piece({.bytes = Bytes(3600)});
+    }
+    return channel.claim(now).need.load_least;
+  };
+  const double fresh = claim_after_keys(false);
+  ASSERT_GT(claim_after_keys(true), 1.5 * fresh);
+  EXPECT_EQ(claim_after_keys(false), fresh);
 }
 
 TEST(AirGauge, ManyStreamsTogetherResendNoMoreThanOneWould) {

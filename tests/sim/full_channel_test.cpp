@@ -52,6 +52,15 @@ TEST(FullChannel, ThinStreamsSpendWhatTheyEarnOnRepairs) {
   EXPECT_GT(summary["cellular"]["repair_share"].get<double>(), 0.028);
 }
 
+TEST(FullChannel, EachOfThreeReceiversHasRescuesWhereBeaconsAloneFillTheChannel) {
+  expect_no_breach(R"(
+    duration_s = 12
+    video = {built_in = true, adaptive = true, capture_ms = 8, encode_ms = 6, decode_ms = 2.5}
+    direct.delay_ms = [0.3, 0.9]
+    convoys = [{count = 33, channel = 33, beacons = true, start_s = [0, 5], session_s = [6, 16]}])",
+                   "failover.rescues_stopped", 6);
+}
+
 TEST(FullChannel, AnUrgentViewDoesNotWaitInAJam) {
   const auto frames = summary_of(
       "detail = 1", "turns = true",

@@ -4,21 +4,10 @@
 
 #include "lab/sim/healed.h"
 #include "lab/sim/random_scenario.h"
-#include "sim/judged_run.h"
-#include "support/known_bug.h"
+#include "sim/known_breach.h"
 
 namespace sidelink::lab::sim {
 namespace {
-
-// Some seed, from the first on, is expected to break that clause.
-void expect_known_breach(const std::string& text, const std::string& clause, uint64_t seeds = 1) {
-  const auto kept = testing::Not(testing::HasSubstr("[" + clause + "]"));
-  Scenario scenario = scenario_from(text);
-  std::string verdict;
-  for (scenario.seed = 1; scenario.seed <= seeds && testing::Value(verdict, kept); ++scenario.seed)
-    verdict = judged_run(scenario, 1).verdict;
-  known_bug([&] { EXPECT_THAT(verdict, kept); });
-}
 
 // That scenario of the fault search is expected to break that clause. Any change of timing moves the bug to
 // other seeds of the scenario, so those are tried next.
@@ -312,16 +301,7 @@ TEST(KnownBug, MostSeedsOfThatRoadHaveViewingsWithoutAFrame) {
 }
 
 // Each stream has three receivers that lose a quarter of the packets, and earns a repair every second or two.
-TEST(KnownBugOfJams, AReceiverGoesWithoutRescuesWhereBeaconsAloneFillTheChannel) {
-  expect_known_breach(R"(
-    duration_s = 12
-    video = {built_in = true, adaptive = true, capture_ms = 8, encode_ms = 6, decode_ms = 2.5}
-    direct.delay_ms = [0.3, 0.9]
-    convoys = [{count = 33, channel = 33, beacons = true, start_s = [0, 5], session_s = [6, 16]}])",
-                      "failover.rescues_stopped", 20);
-}
-
-TEST(KnownBugOfRoads, AStreamWaitsBesideRoomForAnElderThatCannotBegin) {
+TEST(KnownBugOfRoads, AStreamOfFixedSizeWaitsBesideRoom) {
   expect_known_breach(R"(
     duration_s = 25
     direct.delay_ms = [0.3, 0.9]

@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "car/channel/knob.h"
 namespace sidelink::car {
 namespace {
 
@@ -17,6 +16,7 @@ constexpr Duration kAsARule = 10s;
 constexpr Duration kForeignMemory = 4s;
 constexpr double kForeignNoise = 0.05;
 constexpr Duration kForeignKnownAfter = 500ms;
+constexpr Duration kForeignSettledAfter = 1500ms;
 constexpr double kForeignPlainAtOnce = 0.55;  // so busy a channel is full, whatever the error
 
 constexpr int kSpanMemory = 16;  // readings
@@ -34,6 +34,7 @@ constexpr double kNearlyFull = 0.85;  // of the share
 // One ration is this much of the room, and can be saved up for a burst. Many streams in one range split
 // both, because one burst strikes them all, and their resends would then swamp the channel.
 constexpr double kRationShare = 0.6;
+constexpr double kRationShareAmongMany = 0.4;  // more would take the place of a further stream
 constexpr Duration kSavedFor = 15s;
 constexpr double kStreamsUnsplit = 7;
 
@@ -53,7 +54,7 @@ void AirGauge::note_reading(double busy_share, Instant now) {
     plainly_full_ = false;
     measured_for_ = kSlot;
     load_ = usual_load_ = busy_share / kSensedShare;
-    usual_span_ = 0us;
+    spans_seen_ = 0;
   } else if (const Duration span = now - read_at_; is_in_step(span, now) && !deaf_) {
     read_for_ += span;
     const double foreign = busy_share - to_ms(decoded) / to_ms(span);
@@ -61,7 +62,7 @@ void AirGauge::note_reading(double busy_share, Instant now) {
       return std::min(1.0, to_ms(span) / to_ms(std::min(read_for_, memory)));
     };
     foreign_busy_lately_ = std::lerp(foreign_busy_lately_, foreign, weight(kLately));
-    foreign_busy_ = std::min(std::lerp(foreign_busy_, read_for_ > kForeignMemory ? std::min(foreign, foreign_busy_ + KNOB(CL, 9)) : foreign, weight(kForeignMemory)),
+    foreign_busy_ = std::min(std::lerp(foreign_busy_, foreign, weight(kForeignMemory)),
                              foreign_busy_lately_ + kForeignNoise);
     // Streams that begin together collide, and that would pass for other traffic.
     plainly_full_ = plainly_full_ || (!overheard && foreign_busy_ > kForeignPlainAtOnce);
@@ -74,11 +75,11 @@ void AirGauge::note_reading(double busy_share, Instant now) {
 // been dropped there, so neither that reading nor the next can be set against what was decoded.
 bool AirGauge::is_in_step(Duration span, Instant now) {
   if (span <= 0us) return false;
-  if (usual_span_ == 0us) usual_span_ = span;
   const Duration late = usual_span_ * 3 / 2;
-  if (span > late) out_of_step_until_ = now + late;
-  usual_span_ += (std::min(span, late) - usual_span_) / kSpanMemory;
-  return KNOB(NOB, 0) || now >= out_of_step_until_;
+  if (spans_seen_ > 0 && span > late) out_of_step_until_ = now + late;
+  spans_seen_ = std::min(spans_seen_ + 1, kSpanMemory);
+  usual_span_ += (span - usual_span_) / spans_seen_;
+  return now >= out_of_step_until_;
 }
 
 bool AirGauge::has_readings(Instant now) const { return now - read_at_ < kReadingLasts; }
@@ -87,6 +88,10 @@ std::optional<double> AirGauge::foreign_load(Instant now) const {
   const Duration known_after = plainly_full_ ? kSlot : kForeignKnownAfter;
   if (!has_readings(now) || read_for_ < known_after) return {};
   return std::max(foreign_busy_, 0.0) / (slots_ ? 1 : kSensedShare);
+}
+
+bool AirGauge::is_settling(Instant now) const {
+  return has_readings(now) && !plainly_full_ && read_for_ < kForeignSettledAfter;
 }
 
 void AirGauge::note_datagram(size_t bytes, Instant now) {
@@ -109,13 +114,15 @@ void AirGauge::note_datagram(size_t bytes, Instant now) {
 
 double AirGauge::busy_share() const { return load_ * kSensedShare; }
 
-double AirGauge::limit() const { return in_company() ? std::max(share_, KNOB(LC, kLoadMaxInCompany)) : share_; }
+double AirGauge::limit() const { return in_company() ? std::max(share_, kLoadMaxInCompany) : share_; }
 
 double AirGauge::room() const { return measured_for_ > 0us ? limit() - std::max(load_, usual_load_) : 0; }
 
-double AirGauge::ration_share() const { return KNOB(RS, kRationShare) * room() / parts(); }
+double AirGauge::ration_share() const {
+  return (parts() > 1 ? kRationShareAmongMany : kRationShare) * room() / parts();
+}
 
-double AirGauge::parts() const { return std::max(1.0, streams_ - KNOB(UNS, kStreamsUnsplit) + 1); }
+double AirGauge::parts() const { return std::max(1.0, streams_ - kStreamsUnsplit + 1); }
 
 bool AirGauge::is_busy(Instant now) const { return foreign_load(now) > kBusyForeignLoad; }
 

@@ -38,7 +38,8 @@ class AirGauge {
   // All that the radio senses but the video that it decodes: safety beacons, other services, distant cars,
   // resends and short messages.
   std::optional<double> foreign_load(Instant now) const;
-  bool is_busy(Instant now) const;  // with so much else that each short message costs frames
+  bool is_settling(Instant now) const;  // that load is known only from the first few readings
+  bool is_busy(Instant now) const;      // with so much else that each short message costs frames
   bool is_nearly_full() const;
   // For resends. A lone stream gains more by keeping quiet than by the last of the room.
   bool has_room() const;
@@ -72,6 +73,7 @@ class AirGauge {
   Duration decoded_{};  // video on the air, since the last reading
   Duration read_for_{};
   Duration usual_span_{};  // between readings
+  int spans_seen_ = 0;
   Instant out_of_step_until_ = kLongAgo;
   bool plainly_full_ = false;  // by a reading with no other stream's video in it
   bool overheard_ = false;     // such video, since the last reading

@@ -4,7 +4,6 @@
 
 #include "wire/direct.h"
 
-#include "car/channel/knob.h"
 namespace sidelink::car {
 namespace {
 
@@ -51,7 +50,6 @@ void OwnStream::note_piece(const SourceFrame& piece) {
   } else {
     true_size_.note_full_size();
   }
-  if (getenv("DBG")) fprintf(stderr, "F %p t %.3f b %.0f asked %.0f key %d begun %d halved %d period %.1f each %.2f eh %.2f guess %.2f least %.3f\n", (void*)this, to_seconds(piece.capture.time_since_epoch()) - 2678400, frame_bytes_, asked_bytes_, !piece.reference, begun_, halved_, period_s_ * 1e3, to_ms(true_size_.airtime()), to_ms(true_size_.halved_airtime()), to_ms(true_size_.guess()), need().load_least);
   sizes_seen_ = std::min(sizes_seen_ + 1, kSizeMemory);
   usual_bytes_per_s_ += (std::exchange(frame_bytes_, 0) / period_s_ - usual_bytes_per_s_) / sizes_seen_;
 }
@@ -76,8 +74,12 @@ void OwnStream::note_asked(size_t bytes, bool begun) {
 }
 
 // In slots a lean frame has a reserved block, so a smaller one frees nothing, and an older reference pushes a
-// frame over that block.
-bool OwnStream::can_squeeze() const { return is_lean() && (!(in_slots_ || (KNOB(HON, 0) && viewers_ == 3 && crowded_out_)) || limit_); }
+// frame over that block. Where other traffic fills the channel, so many frames are damaged that three
+// receivers need all the repairs that the least rate earns.
+bool OwnStream::can_squeeze() const {
+  const bool needs_income = crowded_out_ && viewers_ == kReceiversMax;
+  return is_lean() && (limit_ || !(in_slots_ || needs_income));
+}
 
 bool OwnStream::can_halve() const { return can_squeeze() && 2 * period_s_ <= kHalvedPeriodMaxS; }
 

@@ -29,6 +29,10 @@ class OwnStream {
   void set_limit(double share) { limit_ = share; }
   bool is_over_limit() const;  // even at its smallest
 
+  void set_crowded_out(bool out) {
+    crowded_out_ = out;
+  }  // other traffic leaves streams only their least room
+
   // A halved stream sends every second picture.
   void set_halved(bool halved) { halved_ = halved && need().halves(); }
   bool halved() const { return halved_; }
@@ -46,7 +50,6 @@ class OwnStream {
   double least_frame_bytes() const;  // and if it is
   double usual_frame_bytes() const { return bytes_per_s() * period_s_; }
   double true_frame_bytes() const { return std::max(true_size_.bytes(), least_frame_bytes()); }
-  bool crowded_out_ = false;
   bool can_halve() const;
   bool is_lean() const { return narrows_ && keeps_true_; }
   bool narrows() const { return narrows_; }
@@ -74,6 +77,7 @@ class OwnStream {
   bool narrows_ = false;
   bool keeps_true_ = false;
   std::optional<double> limit_;
+  bool crowded_out_ = false;
   bool halved_ = false;
   size_t viewers_ = 2;
   Instant unskipped_ = kLongAgo;  // the last such capture

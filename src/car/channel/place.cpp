@@ -106,7 +106,6 @@ void Place::review(const wire::Need& need, Instant now) {
 }
 
 void Place::review_wait(const Queue& seen, Instant now) {
-  if (getenv("DBG")) seen.dump(now - std::min(now, cause_since_), seen.patience_to_begin(listening_since_));
   if (now - wanted_at_ > kWantedFor) return become(Standing::kIdle, now);
   if (cause_has_lasted(seen.patience_to_begin(listening_since_), now) &&
       (now - cause_since_ >= kListening || wish() == wire::Wish::kUrgent))

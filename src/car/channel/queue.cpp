@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 
-#include "car/channel/knob.h"
 namespace sidelink::car {
 namespace {
 
@@ -38,19 +37,10 @@ Queue::Queue(const Neighbours& neighbours, double share, const Own& own, Instant
   }
 }
 
-void Queue::dump(Duration lasted, std::optional<Duration> patience) const {
-  fprintf(stderr, "Q t %.3f own %x load %.3f share %.2f taken %.3f waited %.1f deaf %d lasted %.2f pat %.2f strangers %d:", to_seconds(now_.time_since_epoch()) - 2678400, (unsigned)raw(own_.stream), own_.load, share_, taken_, to_seconds(now_ - own_.since), neighbours_.is_deaf(now_), to_seconds(lasted), patience ? to_seconds(*patience) : -1, neighbours_.count_strangers(now_));
-  for (const Neighbour& e : neighbours_.all()) {
-    if (e.waits(now_)) fprintf(stderr, " W%s%s(%x %.3f age %.1f off %.1f beside %.2f f %.2f)", is_older(e) ? "o" : "", would_harm(e) ? "H" : "", (unsigned)raw(e.stream) & 0xfff, e.need.load_least, to_seconds(now_ - e.since), to_seconds(now_ - e.offered_at), taken_beside(e), e.foreign_load.value_or(-1));
-    else if (e.keeps_place(now_) && !neighbours_.is_silent(e, now_)) fprintf(stderr, " P(%.3f v %.1f off %.1f ev %.2f)", e.need.load_least, std::min(99., to_seconds(now_ - e.overheard_at)), std::min(99., to_seconds(now_ - e.offered_at)), to_seconds(e.overheard_every));
-  }
-  fprintf(stderr, "\n");
-}
-
 // One place is kept for an urgent view. An idle stream gives way at once, so its place will do.
 double Queue::kept() const {
   const bool keeps = own_.lean && own_.wish == Wish::kOrdinary && !any_idle_;
-  return keeps && kPlacesToKeepOne * own_.load <= share_ ? KNOB(KEPT, 1) * own_.load : 0;
+  return keeps && kPlacesToKeepOne * own_.load <= share_ ? own_.load : 0;
 }
 
 // At least one may be, though its offers have been lost.
@@ -160,19 +150,18 @@ std::optional<Duration> Queue::patience_to_begin(Instant listening_since) const 
     if (!each.repeated && is_due(each) && !fits(taken_, each.need.load_least)) return {};
     // It cannot take room that we have while streams that we do not hear fill the channel where it stands.
     if (fits(taken_, each.need.load_least) && !fits(taken_beside(each), each.need.load_least)) continue;
-    if (KNOB(ELD, 0) && each.foreign_load && taken_beside(each) > 0 && taken_beside(each) + each.need.load_least > 0.91 - *each.foreign_load) continue;
     ++elders;
     (now_ - each.offered_at < kPatience ? ahead : ahead_unheard) += each.need.load_least;
   }
   // Video whose offer has not been heard may be forged.
   const double taken = taken_ + neighbours_.count_strangers(now_) * own_.load;
   if (!fits(taken, own_.load)) return 3 * kPatience;
-  if (!fits(taken + ahead, own_.load)) return taken_ == 0 ? from_ms(KNOB(PAT0, 1) * to_ms(patience_behind(elders))) : from_ms(KNOB(PAT, 1) * to_ms(patience_behind(elders)));
+  if (!fits(taken + ahead, own_.load)) return patience_behind(elders);
   const Duration stagger = Duration(raw(own_.stream) % (kHesitation / 3).count());
   const bool contested = taken > 0 && !fits(taken, (kPlacesContested + 1) * own_.load);
   const bool doubtful = !fits(taken + ahead + ahead_unheard, own_.load) ||
                         (contested && is_unsettled(stagger, listening_since));
-  return doubtful && !KNOB(NODOUBT, 0) ? kHesitation * 2 / 3 + stagger : 0us;
+  return doubtful ? kHesitation * 2 / 3 + stagger : 0us;
 }
 
 // If too many have warned, their names say which of them go, since that is the one order on which all cars

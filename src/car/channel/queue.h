@@ -37,7 +37,6 @@ class Queue {
   // `share` is what all streams together may take of the channel's time.
   Queue(const Neighbours& neighbours, double share, const Own& own, Instant now);
 
-  void dump(Duration lasted, std::optional<Duration> patience) const;
   bool has_room() const { return fits(taken_, own_.load); }
   bool is_contended() const { return !fits(taken_, 2 * own_.load); }
   bool has_room_for_all() const;  // that may be beginning just as ours is

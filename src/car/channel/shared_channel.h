@@ -59,7 +59,8 @@ class SharedChannel {
   void set_viewers(size_t count) { own_.set_viewers(count); }
   void note_piece(const SourceFrame& piece) { own_.note_piece(piece); }  // each one, sent or not
   void note_picture(Instant capture, Instant now);                       // each one, sent or not
-  // Its stream has not ended by that picture, so it keeps its place even if its frames are too late to be sent.
+  // Its stream has not ended by that picture, so it keeps its place even if its frames are too late to be
+  // sent.
   void note_going_on(Instant capture) { place_.note_going_on(capture); }
   void set_wish(wire::Wish wish) { place_.set_wish(wish); }
   void note_wanted(Instant now) { place_.note_wanted(own_.need(), now); }

@@ -1,13 +1,12 @@
 #include "car/channel/true_size.h"
 
-#include "car/channel/knob.h"
 namespace sidelink::car {
 namespace {
 
 // A frame may be larger than was asked by this share, which says nothing of what it needs.
 constexpr double kExcessBorne = 0.1;
 
-// In frames. A new stream may show another scene, so what was known before counts only as a few.
+// In frames. What a new stream assumes at first counts only as a few.
 constexpr int kMemory = 32;
 constexpr int kMemoryAtFirst = 4;
 constexpr int kOpeningKeysMax = 6;  // more show that its receivers need them
@@ -36,11 +35,11 @@ bool is_oversized(const TrueSize::Frame& frame) {
 void TrueSize::note(const Frame& frame) {
   if (!frame.begun) frames_ = opening_keys_ = 0;
   // What the last stream learnt may be of its troubles, and no frame could put that right during a wait.
-  if (!frame.begun && frame.keeps_true && !KNOB(KEEP, 0)) *this = TrueSize(airtime_);
+  if (!frame.begun && frame.keeps_true) *this = TrueSize(airtime_);
   // Another encoder's key frames say nothing of the rest.
   if (frame.keeps_true && frame.key && frames_ == 0 && opening_keys_ < kOpeningKeysMax) {
     ++opening_keys_;
-    const double bytes = std::min(KNOB(KEYS, kKeyShare) * (frame.bytes - kPacketVideoBytes), 2.0 * kSmallestFrameBytes);
+    const double bytes = std::min(kKeyShare * (frame.bytes - kPacketVideoBytes), 2.0 * kSmallestFrameBytes);
     guess_ = is_oversized(frame) ? airtime_.of_frame(bytes) / 2 : 0us;
   } else if (frame.begun) {
     guess_ -= guess_ / kGuessLasts;

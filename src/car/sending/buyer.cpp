@@ -1,6 +1,5 @@
 #include "car/sending/buyer.h"
 
-#include "car/channel/knob.h"
 namespace sidelink::car {
 namespace {
 
@@ -54,7 +53,7 @@ Asks Buyer::choose(const SentFrame& frame, const Asks& asks, Instant now) {
   }
   if (singles.empty()) return {};
 
-  pace_.earn(KNOB(PACE, 1) * budget_.lasting_bytes_per_s(), now);
+  pace_.earn(budget_.lasting_bytes_per_s(), now);
   const double frame_price = std::max(price(frame, asks, now), paced_price(asks, now));
   Deal best;
   double gain_best = 0;
@@ -134,7 +133,7 @@ double Buyer::price(const SentFrame& frame, const Asks& asks, Instant now) {
 
 // What is not spent at its pace is lost, so one packet with a good chance is always worth buying.
 double Buyer::paced_price(const Asks& asks, Instant now) const {
-  return is_paced(now) && std::ranges::none_of(asks, expects_resend) ? 2 * leg_bytes() / KNOB(CAP, kChanceAtPace) : 0;
+  return is_paced(now) && std::ranges::none_of(asks, expects_resend) ? 2 * leg_bytes() / kChanceAtPace : 0;
 }
 
 int64_t Buyer::room_for(const SentFrame& frame, const Deal& deal, Instant now) const {

@@ -15,8 +15,8 @@ class RadioSurvey {
   static constexpr Duration kPeriod = 100ms;
 
   // Once a period, or later if the emulator was held up. `sensed` is all the time for which the radio has
-  // sensed the emulated cars by `now`, and `others` the share of the time since the last call that further cars
-  // took. The dice are the radio's own.
+  // sensed the emulated cars by `now`, and `others` the share of the time since the last call that further
+  // cars took. The dice are the radio's own.
   std::optional<double> read(Duration now, Duration sensed, double others, Dice dice) {
     constexpr Range kBias{0.95, 1.05};
     constexpr Range kNoise{0.8, 1.2};

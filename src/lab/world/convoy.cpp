@@ -355,8 +355,8 @@ void EmulatedConvoy::survey_radios(RunTime now) {
     Seat& seat = seats_[position];
     const CarPlan& car = plan_.cars[position];
     const double crowding = shared_radio_ != nullptr ? 0 : group_.direct.crowding;
-    const std::optional<double> reading = seat.survey.read(now,
-        shared_radio_ != nullptr ? shared_radio_->busy_time(plan_.index, position) : seat.sensed,
+    const std::optional<double> reading = seat.survey.read(
+        now, shared_radio_ != nullptr ? shared_radio_->busy_time(plan_.index, position) : seat.sensed,
         crowding > 0 ? crowding * (1 + sites_[raw(car.site_at(now))].airtime.excess(now)) : 0,
         Dice(scenario_.seed).of("survey")[raw(car.id)]);
     if (reading && group_.direct.gives_busy_share && seat.alive && !seat.paused)
