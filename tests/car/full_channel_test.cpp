@@ -109,6 +109,18 @@ TEST_F(FullChannel, FirstReadingsCostNoStreamItsLeastRate) {
   EXPECT_LT(fair_mbps(), 0.3);
 }
 
+TEST_F(FullChannel, NoticesToItsFirstReceiverHoldNoneUpOnceOthersHaveJoined) {
+  const auto others = [&] { hear(100, 12, Standing::kSending, Wish::kOrdinary); };
+  run(1s, others);
+  Ration ration;
+  channel.set_viewers(1);
+  while (channel.admits(Sort::kNotice, ration, now)) continue;
+  channel.set_viewers(3);
+  EXPECT_FALSE(channel.admits(Sort::kNotice, ration, now));
+  run(150ms, others);
+  EXPECT_TRUE(channel.admits(Sort::kNotice, ration, now));
+}
+
 TEST(AirGauge, FirstReadingsAreNotBelievedWhileStreamsCollide) {
   AirGauge gauge({});
   Instant now{1h};
