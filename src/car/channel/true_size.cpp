@@ -6,7 +6,7 @@ namespace {
 // A frame may be larger than was asked by this share, which says nothing of what it needs.
 constexpr double kExcessBorne = 0.1;
 
-// In frames. A new stream may show another scene, so what was known before counts only as a few.
+// In frames. What a new stream assumes at first counts only as a few.
 constexpr int kMemory = 32;
 constexpr int kMemoryAtFirst = 4;
 constexpr int kOpeningKeysMax = 6;  // more show that its receivers need them
@@ -34,6 +34,8 @@ bool is_oversized(const TrueSize::Frame& frame) {
 
 void TrueSize::note(const Frame& frame) {
   if (!frame.begun) frames_ = opening_keys_ = 0;
+  // What the last stream learnt may be of its troubles, and no frame could put that right during a wait.
+  if (!frame.begun && frame.keeps_true) *this = TrueSize(airtime_);
   // Another encoder's key frames say nothing of the rest.
   if (frame.keeps_true && frame.key && frames_ == 0 && opening_keys_ < kOpeningKeysMax) {
     ++opening_keys_;
