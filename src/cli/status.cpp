@@ -198,8 +198,8 @@ Result<Verdict> judge_the_ledger(const Options& options, const node::MemberFiles
     if (report != reports.end() && !report->status) return fail(report->status.error());
     return ask(site, question);
   };
-  return judge(witnesses_of(options.city, member.identity.credential), client.layout(), ask_if_up, {},
-               Purpose::kGlance);
+  return judge(witnesses_of(options.city, member.identity.credential), for_a_glance(client.layout()),
+               ask_if_up, {}, Purpose::kGlance);
 }
 
 // Says whether the relays know of no loss that needs the operator. The exit code speaks only of them, so it

@@ -73,8 +73,16 @@ Result<> Witnesses::check_archives(const Layout& layout, const Filter& filter, c
   });
 }
 
+Layout for_a_glance(Layout layout) {
+  layout.patience.lasts = std::min<Duration>(layout.patience.lasts, 3s);
+  return layout;
+}
+
 Witness::Witness(const Witnesses& witnesses, Layout layout, Filter filter)
-    : layout_(std::move(layout)), filter_(std::move(filter)), reader_(witnesses.reader) {
+    : layout_(std::move(layout)),
+      elsewhere_(for_a_glance(layout_)),
+      filter_(std::move(filter)),
+      reader_(witnesses.reader) {
   for (const fs::path& path : witnesses.stamps)
     files_.push_back({path, StampsSeen::load(path, witnesses.reader)});
 }
@@ -88,7 +96,7 @@ Result<Witness::Looks> Witness::look(File& file, const AskSite& ask, bool for_a_
   const auto look_elsewhere = [&] {
     if (!filter_.car || lost_elsewhere) return;
     lost_elsewhere.emplace(layout_.asks_at_once, [&] {
-      return file.seen->shows_a_loss_elsewhere(layout_, shard_of(*filter_.car), ask, kShardThreads);
+      return file.seen->shows_a_loss_elsewhere(elsewhere_, shard_of(*filter_.car), ask, kShardThreads);
     });
   };
   const auto look_at_all = [&](const std::function<void()>& have_days) {

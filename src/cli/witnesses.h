@@ -19,6 +19,9 @@ struct Witnesses {
 };
 Witnesses witnesses_of(const std::filesystem::path& city_file, const wire::Credential& asker);
 
+// For a reading that can do without a shard, and so waits only a moment for one that is moving.
+ledger::Layout for_a_glance(ledger::Layout layout);
+
 // One command's use of this machine's stamps, for the shards and days of a filter. The calls fail if the
 // relays cannot be read.
 class Witness {
@@ -59,6 +62,7 @@ class Witness {
   Result<> stamp_every_shard(const ledger::AskSite& ask, const Stamping& stamping);
 
   const ledger::Layout layout_;
+  const ledger::Layout elsewhere_;  // for one car's look at the other shards
   const ledger::Filter filter_;
   const std::optional<uint32_t> reader_;
   std::vector<File> files_;
