@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <cmath>
+#include <numeric>
 
 #include "base/random.h"
 #include "wire/format.h"
@@ -27,9 +28,10 @@ constexpr double kWidthMin = 1.0 / 64;
 // A stream that is let in again may take most of a second to come, so a quicker pace would overshoot.
 constexpr double kWideningPerSecond = 1.5;  // of the width, if all the time is spare
 constexpr double kSpareKept = 0.02;
-// One that was let in during this era or the last is still sending, and shows at once what it costs.
-constexpr Duration kEra = 400ms;
+// One that has just been shed is still sending, and shows at once what it costs.
+constexpr Duration kStillSending = 400ms;
 constexpr double kReopeningPerSecond = 50;
+constexpr double kReopenedMax = 4.0 / 3;  // of the least width. A deeper cut was for more than a slow moment
 
 // A crowd that is arriving waits before the streams that are here give way. Ordinary traffic has a third of
 // this share of attaches.
@@ -94,12 +96,7 @@ void Door::review(Duration span) {
   } else if (++strikes_ > strikes_free) {
     narrow(lag);
   }
-  era_ += span;
-  if (era_ >= kEra) {
-    era_ = {};
-    widest_ = {width_, widest_.front()};
-  }
-  widest_.front() = std::max(widest_.front(), width_);
+  since_narrowed_ += span;
   lag_low_ = lag > lag_peak_ ? lag : std::min(lag_low_, lag);
   lag_peak_ = std::max(lag_peak_, lag);
   start_ = std::fmod(start_ + width_ * (1 - width_) * to_seconds(span) / to_seconds(kTurn), 1);
@@ -114,12 +111,18 @@ void Door::narrow(Duration lag) {
     return;
   }
   const double step = std::ldexp(kStepFirst, std::min(steps_++ / kStepsAlike, kDoublingsMax));
-  width_ = std::max(width_ * (1 - step), kWidthMin);
+  // A queue that is back so soon shows that the arc was reopened too far.
+  if (width_ > narrowed_to_)
+    reopens_to_ = since_narrowed_ < kStillSending ? std::midpoint(narrowed_to_, width_) : width_;
+  narrowed_to_ = width_ = std::max(width_ * (1 - step), kWidthMin);
+  reopens_to_ = std::min(reopens_to_, width_ * kReopenedMax);
+  since_narrowed_ = {};
 }
 
 void Door::widen(Duration span) {
   const double spare_s = std::max(to_seconds(span) * (1 - kSpareKept) - to_seconds(work_ + stalled_), 0.0);
-  const double reopened = std::min(width_ * (1 + kReopeningPerSecond * spare_s), std::ranges::max(widest_));
+  if (since_narrowed_ >= kStillSending) reopens_to_ = 0;
+  const double reopened = std::min(width_ * (1 + kReopeningPerSecond * spare_s), reopens_to_);
   width_ = std::clamp(width_ * (1 + kWideningPerSecond * spare_s), reopened, 1.0);
   attach_share_ = std::min(attach_share_ * (1 + kCrowdWideningPerSecond * spare_s), 1.0);
 }

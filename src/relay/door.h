@@ -11,7 +11,6 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include <array>
 #include <optional>
 
 #include "base/address.h"
@@ -109,10 +108,11 @@ class Door {
   double width_ = 1;         // of the circle
   double attach_share_ = 1;  // of that width
   double start_ = 0;
-  std::array<double, 2> widest_{1, 1};  // in this era and the last
-  Duration era_{};                      // how much of it has passed
-  int strikes_ = 0;                     // periods in which the queue has not shortened
-  int steps_ = 0;                       // by which it has narrowed since that last did
+  double narrowed_to_ = 0;
+  double reopens_to_ = 0;  // quickly
+  Duration since_narrowed_ = 1h;
+  int strikes_ = 0;  // periods in which the queue has not shortened
+  int steps_ = 0;    // by which it has narrowed since that last did
   // The wait in a full queue goes up and down. So it shortens only by falling below all since its peak.
   Duration lag_peak_{};
   Duration lag_low_{};

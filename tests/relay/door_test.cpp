@@ -137,6 +137,19 @@ TEST(Door, ANearlyFullWorkerThatIsSlowForAMomentShedsOnlyForThatMoment) {
   }
 }
 
+// Each cut empties the queue, and so leaves spare time that says little of the load.
+TEST(Door, DoesNotSwingBackAgainAndAgainUnderALastingOverload) {
+  Door door(1);
+  Instant now{1h};
+  double widest = 0;
+  for (int cut = 0; cut < 5; ++cut) {
+    overload(door, 0.4, now);
+    for (int idle = 0; idle < 5; ++idle, now += 10ms) door.note_turn({.work = 1ms}, now);
+    widest = door.open_share();
+  }
+  EXPECT_LT(widest, 0.45);
+}
+
 TEST(Door, AWorkerThatHasHalfACoreServesHalfAsMany) {
   ModelWorker worker(1);
   const auto stalled = [](Duration since) { return since % 4ms < 2ms; };
