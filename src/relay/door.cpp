@@ -2,7 +2,6 @@
 
 #include <bit>
 #include <cmath>
-#include <numeric>
 
 #include "base/random.h"
 #include "wire/format.h"
@@ -28,10 +27,10 @@ constexpr double kWidthMin = 1.0 / 64;
 // A stream that is let in again may take most of a second to come, so a quicker pace would overshoot.
 constexpr double kWideningPerSecond = 1.5;  // of the width, if all the time is spare
 constexpr double kSpareKept = 0.02;
-// One that has just been shed is still sending, and shows at once what it costs.
-constexpr Duration kStillSending = 400ms;
-constexpr double kReopeningPerSecond = 50;
-constexpr double kReopenedMax = 4.0 / 3;  // of the least width. A deeper cut was for more than a slow moment
+// A worker that is nearly full has little time to spare, and would take seconds to undo what one slow moment
+// has shed. From this width on, an overshoot is small enough.
+constexpr double kNearlyAll = 0.7;
+constexpr double kNearlyAllWideningPerSecond = 50;
 
 // A crowd that is arriving waits before the streams that are here give way. Ordinary traffic has a third of
 // this share of attaches.
@@ -96,7 +95,6 @@ void Door::review(Duration span) {
   } else if (++strikes_ > strikes_free) {
     narrow(lag);
   }
-  since_narrowed_ += span;
   lag_low_ = lag > lag_peak_ ? lag : std::min(lag_low_, lag);
   lag_peak_ = std::max(lag_peak_, lag);
   start_ = std::fmod(start_ + width_ * (1 - width_) * to_seconds(span) / to_seconds(kTurn), 1);
@@ -111,19 +109,13 @@ void Door::narrow(Duration lag) {
     return;
   }
   const double step = std::ldexp(kStepFirst, std::min(steps_++ / kStepsAlike, kDoublingsMax));
-  // A queue that is back so soon shows that the arc was reopened too far.
-  if (width_ > narrowed_to_)
-    reopens_to_ = since_narrowed_ < kStillSending ? std::midpoint(narrowed_to_, width_) : width_;
-  narrowed_to_ = width_ = std::max(width_ * (1 - step), kWidthMin);
-  reopens_to_ = std::min(reopens_to_, width_ * kReopenedMax);
-  since_narrowed_ = {};
+  width_ = std::max(width_ * (1 - step), kWidthMin);
 }
 
 void Door::widen(Duration span) {
   const double spare_s = std::max(to_seconds(span) * (1 - kSpareKept) - to_seconds(work_ + stalled_), 0.0);
-  if (since_narrowed_ >= kStillSending) reopens_to_ = 0;
-  const double reopened = std::min(width_ * (1 + kReopeningPerSecond * spare_s), reopens_to_);
-  width_ = std::clamp(width_ * (1 + kWideningPerSecond * spare_s), reopened, 1.0);
+  const double pace = width_ >= kNearlyAll ? kNearlyAllWideningPerSecond : kWideningPerSecond;
+  width_ = std::min(width_ * (1 + pace * spare_s), 1.0);
   attach_share_ = std::min(attach_share_ * (1 + kCrowdWideningPerSecond * spare_s), 1.0);
 }
 

@@ -2,9 +2,9 @@
 // silence, on which their cars go to another relay.
 //
 // Streams' names lie on a circle, in an order that is this relay's own, and one arc of it is open. The arc
-// narrows while a queue stands and does not shorten, and widens with the time to spare, quickly as far as it
-// has just been. A stall leaves a queue that shortens, so it sheds nothing, and a thread that shares its core
-// is given longer. The arc also turns, so that no stream is shed for good.
+// narrows while a queue stands and does not shorten, and widens with the time to spare. A stall leaves a
+// queue that shortens, so it sheds nothing, and a thread that shares its core is given longer. The arc also
+// turns, so that no stream is shed for good.
 //
 // journal/whole-streams.md has the measurements.
 #pragma once
@@ -108,9 +108,6 @@ class Door {
   double width_ = 1;         // of the circle
   double attach_share_ = 1;  // of that width
   double start_ = 0;
-  double narrowed_to_ = 0;
-  double reopens_to_ = 0;  // quickly
-  Duration since_narrowed_ = 1h;
   int strikes_ = 0;  // periods in which the queue has not shortened
   int steps_ = 0;    // by which it has narrowed since that last did
   // The wait in a full queue goes up and down. So it shortens only by falling below all since its peak.

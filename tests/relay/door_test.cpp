@@ -91,7 +91,7 @@ void overload(Door& door, double share, Instant& now) {
 }
 
 TEST(Door, AWorkerWithUpToTenTimesItsStreamsServesNearlyAllThatItCanInFull) {
-  for (const uint32_t streams : {1100, 2000, 10'000}) {
+  for (const uint32_t streams : {1100, 1300, 1450, 2000, 10'000}) {
     ModelWorker worker(streams);
     worker.run(streams, 2s);
     const ModelWorker::Tally tally = worker.run(streams, 2s);
