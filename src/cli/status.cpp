@@ -37,6 +37,12 @@ void print_advice(const std::vector<RelayReport>& reports, const wire::City& cit
           "the same release.\n",
           raw(report.site));
   }
+  const std::vector<const node::RelayStatus*> answered = console::statuses_of(reports);
+  for (const RelayReport& report : reports) {
+    if (!report.status && console::is_heard(report.site, answered))
+      fmt::print("Site {} is running, since other relays hear it. Check its load and its query port.\n",
+                 raw(report.site));
+  }
   if (!missing.empty()) {
     fmt::print("The ledger cannot be sure without site {}. Start it, with its disk if it has one.\n",
                fmt::join(missing, " and site "));
@@ -65,6 +71,13 @@ void print_advice(const std::vector<RelayReport>& reports, const wire::City& cit
           raw(report.site));
       continue;
     }
+    if (report.status && report.status->day_files_lacking > 0)
+      fmt::print(
+          "Site {} has damaged or missing files in `days`, which it fetches from the other relays. If none "
+          "has "
+          "them, stop one and run `sidelink ledger restore` on its folder, with those days' archives or a "
+          "backup.\n",
+          raw(report.site));
     if (!report.status || !report.status->disk_failing) continue;
     fmt::print(
         "Site {} cannot use its disk, which may be full. Free space there or mend it, and keep ledger.db.\n",
@@ -196,8 +209,8 @@ bool print_doubts(const Result<Verdict>& verdict, std::FILE* out) {
     fmt::print(out, "No bill of the whole fleet can be read now, since {}\n", verdict.error().message);
     return false;
   }
-  if (const std::optional<Day> day = verdict->recorded.half_closed; day && verdict->warning().empty())
-    fmt::print(out, "For one day, {}\n", ledger::being_closed(*day).message);
+  if (const Result<> alike = verdict->closed_alike(); !alike && verdict->warning().empty())
+    fmt::print(out, "For one day, {}\n", alike.error().message);
   if (const std::string warning = verdict->warning(); !warning.empty())
     fmt::print(out, "{}: {}\n",
                verdict->needs_the_operator()

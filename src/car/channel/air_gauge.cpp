@@ -16,7 +16,10 @@ constexpr Duration kAsARule = 10s;
 constexpr Duration kForeignMemory = 4s;
 constexpr double kForeignNoise = 0.05;
 constexpr Duration kForeignKnownAfter = 500ms;
+constexpr Duration kForeignSettledAfter = 1500ms;
 constexpr double kForeignPlainAtOnce = 0.55;  // so busy a channel is full, whatever the error
+
+constexpr int kSpanMemory = 16;  // readings
 
 // A radio senses nothing while cars wait for access, which is 30% of a full packet's time.
 constexpr double kSensedShare = 0.7;
@@ -31,6 +34,7 @@ constexpr double kNearlyFull = 0.85;  // of the share
 // One ration is this much of the room, and can be saved up for a burst. Many streams in one range split
 // both, because one burst strikes them all, and their resends would then swamp the channel.
 constexpr double kRationShare = 0.6;
+constexpr double kRationShareAmongMany = 0.4;  // more would take the place of a further stream
 constexpr Duration kSavedFor = 15s;
 constexpr double kStreamsUnsplit = 7;
 
@@ -50,7 +54,8 @@ void AirGauge::note_reading(double busy_share, Instant now) {
     plainly_full_ = false;
     measured_for_ = kSlot;
     load_ = usual_load_ = busy_share / kSensedShare;
-  } else if (const Duration span = now - read_at_; span > 0us && !deaf_) {
+    spans_seen_ = 0;
+  } else if (const Duration span = now - read_at_; is_in_step(span, now) && !deaf_) {
     read_for_ += span;
     const double foreign = busy_share - to_ms(decoded) / to_ms(span);
     const auto weight = [&](Duration memory) {
@@ -66,12 +71,27 @@ void AirGauge::note_reading(double busy_share, Instant now) {
   read_at_ = now;
 }
 
+// A reading that comes late follows a stall. The video that it sensed then still waits in the socket, or has
+// been dropped there, so neither that reading nor the next can be set against what was decoded.
+bool AirGauge::is_in_step(Duration span, Instant now) {
+  if (span <= 0us) return false;
+  const Duration late = usual_span_ * 3 / 2;
+  if (spans_seen_ > 0 && span > late) out_of_step_until_ = now + late;
+  spans_seen_ = std::min(spans_seen_ + 1, kSpanMemory);
+  usual_span_ += (span - usual_span_) / spans_seen_;
+  return now >= out_of_step_until_;
+}
+
 bool AirGauge::has_readings(Instant now) const { return now - read_at_ < kReadingLasts; }
 
 std::optional<double> AirGauge::foreign_load(Instant now) const {
   const Duration known_after = plainly_full_ ? kSlot : kForeignKnownAfter;
   if (!has_readings(now) || read_for_ < known_after) return {};
   return std::max(foreign_busy_, 0.0) / (slots_ ? 1 : kSensedShare);
+}
+
+bool AirGauge::is_settling(Instant now) const {
+  return has_readings(now) && !plainly_full_ && read_for_ < kForeignSettledAfter;
 }
 
 void AirGauge::note_datagram(size_t bytes, Instant now) {
@@ -98,7 +118,9 @@ double AirGauge::limit() const { return in_company() ? std::max(share_, kLoadMax
 
 double AirGauge::room() const { return measured_for_ > 0us ? limit() - std::max(load_, usual_load_) : 0; }
 
-double AirGauge::ration_share() const { return kRationShare * room() / parts(); }
+double AirGauge::ration_share() const {
+  return (parts() > 1 ? kRationShareAmongMany : kRationShare) * room() / parts();
+}
 
 double AirGauge::parts() const { return std::max(1.0, streams_ - kStreamsUnsplit + 1); }
 

@@ -38,7 +38,8 @@ class AirGauge {
   // All that the radio senses but the video that it decodes: safety beacons, other services, distant cars,
   // resends and short messages.
   std::optional<double> foreign_load(Instant now) const;
-  bool is_busy(Instant now) const;  // with so much else that each short message costs frames
+  bool is_settling(Instant now) const;  // that load is known only from the first few readings
+  bool is_busy(Instant now) const;      // with so much else that each short message costs frames
   bool is_nearly_full() const;
   // For resends. A lone stream gains more by keeping quiet than by the last of the room.
   bool has_room() const;
@@ -49,6 +50,7 @@ class AirGauge {
   bool take(Ration& ration, size_t datagrams, size_t bytes_each, double depth, Instant now) const;
 
  private:
+  bool is_in_step(Duration span, Instant now);  // once for each reading
   bool in_company() const { return streams_ > 1; }
   double ration_share() const;  // of the channel's time
   double parts() const;         // into which a ration is split
@@ -70,6 +72,9 @@ class AirGauge {
   double usual_load_ = 0;
   Duration decoded_{};  // video on the air, since the last reading
   Duration read_for_{};
+  Duration usual_span_{};  // between readings
+  int spans_seen_ = 0;
+  Instant out_of_step_until_ = kLongAgo;
   bool plainly_full_ = false;  // by a reading with no other stream's video in it
   bool overheard_ = false;     // such video, since the last reading
   double foreign_busy_ = 0;

@@ -16,6 +16,7 @@ constexpr double kLoadStep = 0.0002;  // which the wire can tell
 
 // The frame period and the frame size are averaged over about this many frames.
 constexpr double kPeriodMemory = 256;
+constexpr int kOddIntervalsMax = 3;
 constexpr double kSizeMemory = 128;
 constexpr double kExpectedSizeWeight = 8;
 
@@ -58,11 +59,13 @@ void OwnStream::note_capture(Instant capture) {
     return;  // it was held for its turn
   const Duration interval = capture - std::exchange(last_capture_, capture);
   if (interval < 1ms || interval > kCaptureGapMax) return;
-  // One dropped picture must not pass for a new rate, but three odd intervals in a row do.
+  // Pictures that are dropped, as in a stall, must not pass for a new rate. Only odd intervals in a row do.
   const double error_s = to_seconds(interval) - period_s_;
-  const bool odd = std::abs(error_s) > period_s_ / 4;
-  periods_seen_ = odd ? std::floor(periods_seen_ / 16) : std::min(periods_seen_ + 1, kPeriodMemory);
-  if (!odd || periods_seen_ == 0) period_s_ += error_s / std::max(periods_seen_, 1.0);
+  odd_intervals_ = std::abs(error_s) > period_s_ / 4 ? odd_intervals_ + 1 : 0;
+  if (odd_intervals_ == kOddIntervalsMax) periods_seen_ = odd_intervals_ = 0;
+  if (odd_intervals_ > 0 && periods_seen_ > 0) return;
+  periods_seen_ = std::min(periods_seen_ + 1, kPeriodMemory);
+  period_s_ += error_s / periods_seen_;
 }
 
 void OwnStream::note_asked(size_t bytes, bool begun) {
@@ -71,8 +74,12 @@ void OwnStream::note_asked(size_t bytes, bool begun) {
 }
 
 // In slots a lean frame has a reserved block, so a smaller one frees nothing, and an older reference pushes a
-// frame over that block.
-bool OwnStream::can_squeeze() const { return is_lean() && (!in_slots_ || limit_); }
+// frame over that block. Where other traffic fills the channel, so many frames are damaged that three
+// receivers need all the repairs that the least rate earns.
+bool OwnStream::can_squeeze() const {
+  const bool needs_income = crowded_out_ && viewers_ == kReceiversMax;
+  return is_lean() && (limit_ || !(in_slots_ || needs_income));
+}
 
 bool OwnStream::can_halve() const { return can_squeeze() && 2 * period_s_ <= kHalvedPeriodMaxS; }
 
