@@ -66,7 +66,7 @@ These are 4,000 drives from seed 11, with ordinary fixes on a straight road.
 | 1.5, 1.8 | 92.6% | 4.2 | 12 |
 | 1.65, 1.65, so that there is no doubt at all | 94.5% | 3.2 | 16 |
 
-So 95% is out of reach of these fixes even with no doubt, which triples the views from the wrong lane. We took the last row that adds none. The same rule for rough fixes gave 73 wrong of 1,500 in place of 52, so it holds only up to an error of 2.3 m between the two cars.
+So this rule misses 95% even with no doubt ([an ideal test](corner-at-0.8.0.md#is-it-the-fixes) does a little better), which triples the views from the wrong lane. We took the last row that adds none. The same rule for rough fixes gave 73 wrong of 1,500 in place of 52, so it holds only up to an error of 2.3 m between the two cars.
 Deciding by evidence and not by time was quicker at the median, and had about half as many wrong again at the same rate. A lane camera's offset in each car's position would end this.
 
 A leader that is far ahead is another matter. Until we reach the start of its trail, 2° of heading over 100 m is a lane. The drives with a bend have gaps of up to 20 s, and so are slow even with corrected fixes.

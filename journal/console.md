@@ -22,7 +22,7 @@ The first page said "24 cars" of a fleet of eight, because a car keeps sessions 
 ## How often to read the month
 
 A fixed ten minutes is too slow for five cars, and may be too dear for 400,000. So each relay reports the CPU time of its query threads, and the console rests until half a percent of the relays' work has paid for the
-last reading. That count includes other askers' questions meanwhile, which errs on the safe side. An idle relay works 2% of a core, and a share of that would give a reading an hour, so each counts as a third of a core at least.
+last reading. That count includes other askers' questions meanwhile, which errs on the safe side. An idle relay works 2% of a core, and a share of that would give a reading an hour, so each counted as a third of a core at least, which is [now a tenth](operate-at-0.8.0.md#the-consoles-share).
 
 A cache of closed days on disk was planned, and dropped. Each car's days would take about 2 GB a month at 400,000 cars, and would be a second copy of where cars have been, which erasure would have to find. The console keeps
 only sums: each car's month, and each group's, release's and site's days. The price is that a car counts under its present group on all days, and that new settings read the month again.
@@ -62,4 +62,4 @@ Nine cars' hours each took 1.05 to 1.13 s with 400,000 cars, where the limit is 
 The benchmark puts the console 40 to 80 ms from the relays, and one car's bill asks about 13 questions in a row. That fits the figure, though we did not trace it. Fewer rounds in reading a bill would mend it. The page answers 202 after 0.7 s meanwhile.
 
 The map was seen with 60 sites in ten metros across a continent, from real relays. On a desktop a third of the dots have room for a name, and on a phone a sixth. The worst go first, and the table below has all.
-Two of those relays were left off, but 15 or 16 showed as down, and not the same each time. The machine had five times the work that its cores could do, and a status may take 3 s. We did not try it on a quiet one.
+Two of those relays were left off, but 15 or 16 showed as down, and not the same each time. The machine had five times the work that its cores could do, and a status may take 3 s. Both were [traced and mended later](operate-at-0.8.0.md#a-running-relay-was-called-down).

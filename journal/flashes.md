@@ -97,7 +97,7 @@ The road came back six times in that second. These are single runs on a shared m
 
 The first build also gave 4 by night once, on a machine so loaded that two thirds of its frames were late. The checks from outside of the promises and of the pictures both pass.
 
-The price is that dark parts of a bright road, which did not flash, now do so 2.5 times a second. A road that is a saturated red still changes to and from red at each return, and one that grows much brighter from one return to the next can pass the limit for a moment.
+The price is that dark parts of a bright road, which did not flash, now do so 2.5 times a second. A road that brightens while it is shown can pass the limit for a moment. That, red roads and `sidelink-play` are [measured apart](corner-at-0.8.0.md#flashes).
 
 ## Labels in other languages
 
