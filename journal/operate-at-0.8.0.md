@@ -48,7 +48,15 @@ It is not stuck there: frames that are lost while repairs are off do not count, 
 | Names stay text on the page and in CSV | `Answers.ANameStaysTextInCsv`, and the browser's test |
 | A page within a second with 400,000 cars; under 1% of the relays' work | below |
 
-FIGURES
+`bench/console/pages.py --no-bill` gave these, with three real relays that are 40 to 80 ms from the console. They are single runs on four cores of a busy machine, which the relays and their load shared.
+
+| | 20,000 cars, before | 20,000 cars, now | 400,000 cars, now |
+| --- | ---: | ---: | ---: |
+| one car's hours, the median and the worst of nine, s (1) | 1.05, 1.08 | 0.74, 0.76 | 0.90, 1.00 |
+| the slowest other page, s (1) | | | 0.27 |
+| readings and polls, % of the relays' work (1) | 1.17 and 0.59 | 0.33 and 0.33 | 0.15 and 0.22 |
+
+The polls' share is a difference of two small times, and is rough. In the last column the four cores were full. The bill of the whole fleet and the split by senders take up to a minute, and their pages say meanwhile that they are being read.
 
 ### A running relay was called down
 
