@@ -26,8 +26,7 @@ before the first file could be written, and any slip would have lost a closed da
 2. **Files merge as rows do.** A new file of a statement takes the place of the old, and what only the old one had goes into the table. So a part of a statement, or the entries that an old archive brings back, need no case of their own.
 3. **`ledger.db` names its files.** A file is synced before the commit that names it and drops its rows, and is deleted only after the commit that no longer does. A crash can leave only a file too many, which is taken in at the next start.
    Without that table a deleted file would go unseen, and its home would go on voting. Listing a shard would also have to open 548 files.
-4. **A damaged or missing file costs its shard's standing, and nothing else.** The relay waits until the others are sound, as for a damaged `ledger.db`. One commit then drops the file, any others that do not open, and the claim to hold their shards.
-   A statement without a manifest is the exception, and costs the whole ledger, since nothing would show a bill that it is missing. So does a file whose reads keep failing, though the new ledger takes in the sound files.
+4. **A damaged or missing file stays named, and fails only what reads it,** until a copy has come from any other home. [History at 0.8.0](history-at-0.8.0.md#a-bad-file) has the two rules that came before this one.
 5. **One home's lines are believed only for a file that the closer's manifest fits,** by weight, and by hash where it has one. A manifest that a restore made is not enough, since it says only what that backup had.
 
 The fleet's mark is outside the hash, so that `--of-this-fleet` leaves the ballots true. The first design's salt is left out with erasure.
@@ -58,7 +57,7 @@ CPU time is that of the command and of all relays, their idling included. Cars h
 | | one car | 2.5, 3.1, 154 | 1.3, 1.4, **43** | 0.03, 55 |
 
 **By car misses its limits** of 10 CPU-s and 300 MB, and one car's month misses 30 MB. Ten times the cars cost 1.4 and 1.04 times as much, so what is left is mostly the cost of any bill: about 7 CPU-s for thousands of questions
-and 256 threads, and 45 MB for one car. The 360,000 more cars add 4 CPU-s by car, where DuckDB adds 1.3. The memory by car was not traced. `plan_slices` still guesses 100 cars in a shard, which is the likely cause, and a bill by car, day and site took 3.3 GB.
+and 256 threads, and 45 MB for one car. The 360,000 more cars add 4 CPU-s by car, where DuckDB adds 1.3. A bill by car, day and site took 3.3 GB. That memory was [traced later](history-at-0.8.0.md#the-memory-of-a-bill).
 
 Converting the 400,000 cars' month took 112 s and 1,071 CPU-s on the 30 relays, in at most 76 MB each. That was run once, beside other work, and includes their first catching up.
 
@@ -77,9 +76,8 @@ With 548 days of an almost empty fleet on three relays, one bill of every shard 
 
 ## Wrong guesses
 
-- That a bad file could wait until the other relays are sound, as a damaged `ledger.db` does. A tester deleted a different file on each relay, and all waited for each other, in every shard. **That is still so.**
-  Giving the file up at once (a07399b4, with a test on real relays) healed them in one run, but in the next all three recorded a loss past the cover, which puts open days in doubt for good. The cause was not traced.
-  A guess is that a store shows an empty membership for a moment, so that each looks emptied in every shard. Waiting loses nothing, so it stayed. The mend is to give up one shard without giving up the ledger.
+- That a bad file could wait until the other relays are sound, as a damaged `ledger.db` does. A tester deleted a different file on each relay, and all waited for each other, in every shard.
+  Giving the file up at once (a07399b4, with a test on real relays) healed them in one run, but in the next all three recorded a loss past the cover. Both treated a bad file as a lost disk, which [it need not be](history-at-0.8.0.md#a-bad-file).
 - That homes must agree on a converted day's hash. The manifest's weight already says what is whole, and packing is repeatable.
 - That a car with late entries in a statement has its legs. The first check of wholeness took one for the other, and a test that drops each row in turn found it.
 - That one checkpoint after `VACUUM` shrinks the file. Any reader holds it up, and the packing thread is one at every start.

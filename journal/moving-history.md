@@ -43,7 +43,7 @@ At most 20,000 cars' days are fenced at once, so that the files of many shards d
 
 The whole fleet's bill also refused any day that was closed in only some shards, which is the state for all of a close. That check is a witness to shards that have forgotten. It now gives way only if no shard has marked the day as archived, its close
 began within 30 minutes, and neither the relays nor this machine know of a loss. **What remains:** a loss past the cover, in those minutes, that nothing else witnesses. The same loss on an open day was never seen either.
-The console keeps the old check, since it stores closed days for good.
+The console keeps the old check, since it stores closed days for good. **That exception gave a sure, low bill, and [was taken back](history-at-0.8.0.md#a-half-closed-day).**
 
 Homes do not pack. That would save the operator's link four of the day's five crossings, and needs orders, a takeover, and the operator's stamps at the homes. A draft from one home with its own waiting (5246a868) was built at the same time, and lost because backups share this one.
 

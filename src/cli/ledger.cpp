@@ -1,4 +1,6 @@
 // sidelink ledger: the bill. Its subcommands are in the files ledger_*.cpp.
+#include <malloc.h>
+
 #include "cli/ledger_options.h"
 #include "cli/progress_line.h"
 
@@ -6,6 +8,10 @@ namespace sidelink::cli {
 namespace {
 
 using namespace ledger;
+
+// Each of malloc's arenas keeps the most that its threads have held. With one for each shard's thread, a bill
+// would hold a slice of every shard, however few it reads at once.
+constexpr int kArenasMax = 8;
 
 struct Options : LedgerOptions {
   std::vector<std::string> by = {"car"};
@@ -91,6 +97,7 @@ Action define(CLI::App& app) {
   for (const LedgerAction& action : actions)
     action.app->excludes(site)->excludes(app.get_option("--car"))->excludes(app.get_option("--stream"));
   return [=]() -> Result<int> {
+    mallopt(M_ARENA_MAX, kArenasMax);
     const ProgressLine progress;
     for (const LedgerAction& action : actions) {
       if (action.app->parsed()) return action.run();
