@@ -61,6 +61,27 @@ class DoubtTest(DisasterFleet):
         self.start_relays_on(1)
         self.assertEqual(self.sidelink("ledger", self.machine("new"), expect=1), "")
 
+    def test_a_bill_that_has_waited_for_a_close_has_each_byte_once(self) -> None:
+        self.found(sites=7, cars=2)
+        self.stop_relays()
+        self.start_relays_on(0)
+        self.drive(3)
+        for site in range(3):
+            self.running[site].stop()
+        self.sidelink("ledger", "close", date(0), "--early", expect=1)
+        for site in range(3):
+            self.running[site].start()
+        self.settle()
+        words = "ledger", "--format=csv", f"--day={date(0)}"
+        with subprocess.Popen([*self.operator_prefix, SIDELINK, *words], cwd=self.folder, text=True,
+                              stdout=subprocess.PIPE, stderr=subprocess.PIPE) as bill:
+            self.sidelink("ledger", "close", date(0), "--early")
+            lines, why = bill.communicate()
+        if bill.returncode == 0:
+            self.assertEqual(lines, self.sidelink(*words))
+        else:  # on a crowded machine, the close can take longer to begin than a bill waits
+            self.assertIn("is being closed", why)
+
     def test_a_closers_slow_clock_lets_no_day_escape_the_operators_word(self) -> None:
         self.found(sites=1, cars=2)
         self.stop_relays()
