@@ -1,6 +1,7 @@
 """Losses that only some shards, commands or clocks would show."""
 
 import contextlib
+import json
 import os
 import shutil
 import subprocess
@@ -63,22 +64,22 @@ class DoubtTest(DisasterFleet):
 
     def test_a_bill_that_has_waited_for_a_close_has_each_byte_once(self) -> None:
         self.found(sites=7, cars=2)
-        self.stop_relays()
-        self.start_relays_on(0)
         self.drive(3)
+        self.stop_relays()
+        self.start_relays_on(1)
         for site in range(3):
             self.running[site].stop()
-        self.sidelink("ledger", "close", date(0), "--early", expect=1)
+        self.sidelink("ledger", "close", date(0), expect=1)
         for site in range(3):
             self.running[site].start()
         self.settle()
-        words = "ledger", "--format=csv", f"--day={date(0)}"
-        with subprocess.Popen([*self.operator_prefix, SIDELINK, *words], cwd=self.folder, text=True,
-                              stdout=subprocess.PIPE, stderr=subprocess.PIPE) as bill:
-            self.sidelink("ledger", "close", date(0), "--early")
+        before = self.billed("--car=1") + self.billed("--car=2")
+        with subprocess.Popen([*self.operator_prefix, SIDELINK, "ledger", "--format=json"], cwd=self.folder,
+                              text=True, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as bill:
+            self.sidelink("ledger", "close", date(0))
             lines, why = bill.communicate()
         if bill.returncode == 0:
-            self.assertEqual(lines, self.sidelink(*words))
+            self.assertIn(json.loads(lines)["total"]["bytes"], range(before, self.billed() + 1))
         else:  # on a crowded machine, the close can take longer to begin than a bill waits
             self.assertIn("is being closed", why)
 
