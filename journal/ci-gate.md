@@ -95,3 +95,25 @@ It took 12 to 24 cores throughout, and nothing could be merged meanwhile. It nee
 `test_dates` was the test's fault. It took its first bill for the day's total, and a bill now ends before the relays have saved their replies to the cars' last reports. It now waits for the bill to equal the relays' own count. Two readers found that as strict.
 
 `make ci-full` ran on fabad1ac, beside eight authors. Under the sanitizers 3,859 tests in virtual time passed and none reported an error, but six ran out of time, and then the step did. The ARM64 and ThreadSanitizer builds compiled. It was stopped there, after 35 minutes.
+
+## Planted hangs and bugs, on 0.8.0
+
+With the real limits, a C++ test that sleeps for ever ended the step after 481 s, and a real-time one that had started a daemon after 302 s. The last lines named both tests, and the daemon was gone.
+
+The search caught all 13 of its planted bugs: eleven within 50 seeds, one within 150 and one within 350. The ledger's tests caught all 15 of theirs. Both ran on the code as it was before the last fixes.
+One patch no longer applied, and nobody had noticed, since neither script is in CI. `.ci/lint` now checks that each applies.
+
+## What the first whole `make ci-full` found
+
+It ran on 35a9f257, under a load of 100 to 370 from other work. No sanitizer reported anything in 4,124 tests in virtual time, 43 untimed programs and 39 timed ones, after which we stopped it.
+
+| what failed | why | what we did |
+| --- | --- | --- |
+| six simulated tests ran out of time | two of them judge 30 and 60 seeds in turn, and three began last | seeds are judged on four threads, and the long tests start first |
+| the tests on ARM64 ran out of time | they had grown to about 1,500 CPU-seconds natively, and QEMU is up to twenty times slower | see below |
+| seven tests on ARM64 aborted | QEMU 7.2 fails when a child starts a thread and its parent had some | a process runs only one suite, which cures one of them; the conversion's six are left out |
+| one test on ARM64 gave 150 bytes, where it asks for under 150 | it drew two numbers in one call's arguments, and the compilers chose other orders | it draws in x86's order. The bound stands, and has no margin |
+| four real-time programs | the load, by their messages. That was not proved | |
+
+The emulated step now leaves out each test that takes over a second of CPU time natively. It runs 2,160 of 2,388 tests, in 4,400 CPU-seconds. **That is looser than 0.7.0,** which left out four named kinds.
+A list of names lost: the time is spread over some forty suites, and such a list had already gone stale once. The price is that the border moves a little with the machine.
