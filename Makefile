@@ -71,6 +71,7 @@ format:  ## Format all C++
 package: build/$(PACKAGED)/build.ninja  ## Build the .deb files in build/package; ARCH=arm64 builds them for that
 	@packages/install build package
 	cmake --build build/$(PACKAGED) -j $(JOBS) --target sidelink sidelink_api sidelink_gstreamer
+	rm -f build/package/*_$(ARCH).deb  # those of an earlier version
 	cpack --config build/$(PACKAGED)/CPackConfig.cmake
 
 archive: build/$(PACKAGED)/build.ninja  ## Build an archive for any Linux with glibc 2.35; ARCH as for package
