@@ -28,6 +28,7 @@ That "after" (9db99793) has the pulls side by side too. Our wrong guesses were t
 
 The wait for a move lay in the connection to each site: 60 pauses of 50 ms for each site and shard, for the whole command, shared by every question about that shard. A seal of a second or two spent them, and then homes that had yet to hear of the next epoch were not waited for at all.
 Now `ask_majority` asks again for as long as the homes that answer, and those that are between two epochs, make a majority. If they make none it fails at once, as before. The cost is that a shard which stays sealed holds a command up for a minute or two before it says so.
+`status`, and one car's look at the other shards, can do without a shard, and wait only 3 s. We added that after one car's bill had taken 59 s on the cluster.
 With five real relays 150 ms apart, 2 of 17 bills had failed during changes of sites, and 0 of 43 did afterwards.
 
 ## Threads
@@ -50,7 +51,17 @@ Fibers are not pinned, since a close keeps one busy for long. So we looked at al
 - No `catch` block waits. An `Aside` can wait while an exception unwinds, which is tested. That skews `std::uncaught_exceptions()`, which nothing calls.
 - Three mutexes were held across questions, and are now `Turn`s. So is one `call_once`.
 
-On ten idle far relays, three alternating runs on a busy machine gave 0.5 CPU-s for the fleet's bill, where threads took 0.9. It took 1.8 to 2.6 s, against 1.8 to 2.6.
+These are three alternating runs of `continent.py bills --sites 10 --idle-sites 1` on 32 idle cores, with 120,000 cars, in seconds and the command's CPU-s.
+
+| | threads (d6963a1a) | fibers (6d1115c4) |
+| --- | ---: | ---: |
+| the fleet's bill at rest | 1.95 to 2.06; 2.5 to 3.0 | 1.91 to 1.95; 1.3 to 1.4 |
+| the same under load | 2.72 to 3.10; 4.2 to 4.9 | 2.39 to 2.84; 2.3 to 2.6 |
+| this month's | 4.54 to 4.68; 4.8 to 5.5 | 4.31 to 4.48; 3.8 to 3.9 |
+| one car's | 0.92 to 0.94; 0.6 to 0.7 | 0.88 to 0.93; 0.4 to 0.5 |
+| `status` | 1.15 to 1.16; 1.0 to 1.2 | 1.16 to 1.18; 0.7 to 0.8 |
+
+Real bills, closes, backups and the console gave no report under either sanitizer.
 
 ## Pulls side by side (9db99793)
 

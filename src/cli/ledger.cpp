@@ -9,8 +9,8 @@ namespace {
 
 using namespace ledger;
 
-// Each of malloc's arenas keeps the most that its threads have held. With one for each shard's thread, a bill
-// would hold a slice of every shard, however few it reads at once.
+// Each of malloc's arenas keeps the most that its threads have held. With one for each thread, a bill would
+// hold a slice in each, however few it reads at once.
 constexpr int kArenasMax = 8;
 
 struct Options : LedgerOptions {
