@@ -24,6 +24,8 @@ and one step of a quarter shuts them all out. When it opens, they come at once. 
 | The queue for strangers' attaches | Not built. What it drops is still checked and counted, at about 14 µs with its ledger entry, and a crowd has three drops for each answer. |
 | **A lobby** | The same worker answered 1,465 to 1,691 attaches in each quarter of a second, at 216 to 233 ms of work. The last stream had a repair after 1.7 s, against 4.7. Each is one run. |
 
+`scenarios/flooded-arrivals.toml` sends real cars through it, with a cell's delay, and `attaches_delayed_total` counts them.
+
 The lobby lets in one attach in 100 µs at most. Its three receivers come a round trip later and cost three times as much, so an empty queue is no proof that there is time for them.
 The benchmark's round trip is nearly nothing, so that gap comes from reasoning, and was not measured with a cell's delay.
 
