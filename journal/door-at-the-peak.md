@@ -7,7 +7,7 @@
 With 19,000 cars, just at its peak, a worker delivered 87 to 96% of the repairs, where 0.7.0 had delivered 99 to 100%. Six further runs gave 84 to 100%.
 
 The arc widened by one and a half times the spare share each second. A worker at its peak has 5% to spare, so a cut of a tenth took two seconds or more to undo, and the next slow moment came first.
-In the model of `door_test.cpp`, a worker at 90% that is 30% slower for 200 ms was still shedding 4,000 to 9,000 datagrams in the 600 ms after its queue had gone.
+In the model of `door_test.cpp`, a worker at 90% that is 30% slower for 200 ms was still shedding 4,000 to 9,000 datagrams in the 600 ms that began 200 ms later.
 
 ## The options
 
