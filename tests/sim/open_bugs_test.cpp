@@ -224,10 +224,11 @@ TEST(FoundSeed, AStreamAtTheLeastRateOnSlotsGetsRepairsOnceAllHasHealed) {
   for (uint64_t other = 1; other <= 12; scenario.seed = other++) expect_no_stall(scenario);
 }
 
-// Its sender stops first, and the relay that it then asks is dead.
+// Its sender stops first. The relay that it then asks is dead in one seed, and has no news in the other.
 TEST(FoundSeed, AStoppedReceiverHearsOfItInTime) {
-  EXPECT_THAT(judged_run(with_drawn_limits(random_scenario(83000001005), 1), 1).verdict,
-              testing::Not(testing::HasSubstr("[budget.not_barred]")));
+  for (const uint64_t seed : {83000001005, 84000000344})
+    EXPECT_THAT(judged_run(with_drawn_limits(random_scenario(seed), 1), 1).verdict,
+                testing::Not(testing::HasSubstr("[budget.not_barred]")));
 }
 
 TEST(ShortStreams, NoneWaitsWhileOnlyOneOtherIsOnTheAir) {

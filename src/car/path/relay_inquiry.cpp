@@ -51,10 +51,11 @@ void RelayInquiry::end() {
 }
 
 // If only the sender has stopped, the fleet may have stopped us too, and our path ended before it could say
-// so.
+// so. Any one relay may be dead or lack the news, so we then ask at once, and soon again at another.
 void RelayInquiry::set_paused(Allowance* funds, Instant now) {
-  if (std::exchange(paused_, funds) == nullptr && funds != nullptr)
-    due_ = now + (link_.pause() ? kSilenceMax : kRepeatGap);
+  if (std::exchange(paused_, funds) != nullptr || funds == nullptr) return;
+  second_question_at_ = now + kSilenceMax;
+  due_ = link_.pause() ? second_question_at_ : now + kRepeatGap;
 }
 
 void RelayInquiry::on_video(size_t bytes, Instant arrived) {
@@ -79,6 +80,8 @@ void RelayInquiry::on_cellular(const RelayLink::Delivery& delivery) {
   news_.note_heard(delivery.place.site, delivery.arrived);
   seated_ = seated_ || !own;
   if (!own) return;
+  if (paused_ != nullptr && !link_.pause() && delivery.arrived < second_question_at_)
+    due_ = second_question_at_;
   if (deposit_ && delivery.kind == wire::Kind::kAttached && delivery.asked == asked_at_)
     link_.usage().note_taken(delivery.message.reply, *std::exchange(deposit_, {}));
   // An attach has room for one other car's deposit, and a paused stream's credit can pay for the next.

@@ -50,7 +50,8 @@ class RelayInquiry {
   Instant unpaid_since_ = kNever;  // a question beside the path has been due
   Instant video_at_ = kLongAgo;
   Instant due_ = kNever;
-  bool seated_ = false;  // by any relay, in this stream
+  Instant second_question_at_ = kLongAgo;  // since the path was paused
+  bool seated_ = false;                    // by any relay, in this stream
   size_t unanswered_ = 0;
   SiteId answered_by_ = kNoSite;
   Instant answered_at_ = kLongAgo;
