@@ -195,6 +195,18 @@ TEST(KnownBugOfTheSearch, ALoneFastStreamOnSlotsHasNoRescues) {
   expect_known_breach_in_search(93000003781, "failover.rescues_stopped");
 }
 
+// Its frames have two packets, which may wait 20 ms for their slot.
+TEST(KnownBugOfTheSearch, ASlowStreamBehindALongWindowNoticesItsLossesTooLate) {
+  expect_known_breach_in_search(84000000346, "failover.no_rescues");
+}
+
+// The ledger and the cars have every count. The checker takes those of the receiver's first run for a part of
+// what its second still holds, which it avoids only for a car that is barred itself.
+TEST(KnownBugOfTheChecker, ItMissesFramesOfAReceiverThatRestartsBeforeItsSenderIsBarred) {
+  const std::string verdict = judged_run(with_drawn_limits(random_scenario(8716), 1), 1).verdict;
+  known_bug([&] { EXPECT_THAT(verdict, testing::Not(testing::HasSubstr("[ledger.video_figures]"))); });
+}
+
 std::vector<std::string> stalls_of(const Scenario& scenario) {
   const ScratchFolder folder;
   std::vector<std::string> stalls;
