@@ -91,7 +91,7 @@ void overload(Door& door, double share, Instant& now) {
 }
 
 TEST(Door, AWorkerWithUpToTenTimesItsStreamsServesNearlyAllThatItCanInFull) {
-  for (const uint32_t streams : {1100, 2000, 10'000}) {
+  for (const uint32_t streams : {1100, 1300, 1450, 2000, 10'000}) {
     ModelWorker worker(streams);
     worker.run(streams, 2s);
     const ModelWorker::Tally tally = worker.run(streams, 2s);
@@ -135,6 +135,19 @@ TEST(Door, ANearlyFullWorkerThatIsSlowForAMomentShedsOnlyForThatMoment) {
       EXPECT_EQ(worker.run(0.9 * kStreamsFull, 800ms - slow).shed, 0) << slow.count();
     }
   }
+}
+
+// Each cut empties the queue, and so leaves spare time that says little of the load.
+TEST(Door, DoesNotSwingBackAgainAndAgainUnderALastingOverload) {
+  Door door(1);
+  Instant now{1h};
+  double widest = 0;
+  for (int cut = 0; cut < 5; ++cut) {
+    overload(door, 0.4, now);
+    for (int idle = 0; idle < 5; ++idle, now += 10ms) door.note_turn({.work = 1ms}, now);
+    widest = door.open_share();
+  }
+  EXPECT_LT(widest, 0.45);
 }
 
 TEST(Door, AWorkerThatHasHalfACoreServesHalfAsMany) {

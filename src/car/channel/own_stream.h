@@ -29,6 +29,10 @@ class OwnStream {
   void set_limit(double share) { limit_ = share; }
   bool is_over_limit() const;  // even at its smallest
 
+  void set_crowded_out(bool out) {
+    crowded_out_ = out;
+  }  // other traffic leaves streams only their least room
+
   // A halved stream sends every second picture.
   void set_halved(bool halved) { halved_ = halved && need().halves(); }
   bool halved() const { return halved_; }
@@ -73,11 +77,13 @@ class OwnStream {
   bool narrows_ = false;
   bool keeps_true_ = false;
   std::optional<double> limit_;
+  bool crowded_out_ = false;
   bool halved_ = false;
   size_t viewers_ = 2;
   Instant unskipped_ = kLongAgo;  // the last such capture
   double period_s_ = 1.0 / 30;    // the camera's
   double periods_seen_ = 0;
+  int odd_intervals_ = 0;  // in a row
   Instant last_capture_ = kLongAgo;
   StreamId stream_{};
   Turn turn_;
