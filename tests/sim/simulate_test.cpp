@@ -14,6 +14,7 @@
 #include "lab/sim/healed.h"
 #include "lab/sim/random_scenario.h"
 #include "lab/sim/thread_team.h"
+#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace sidelink::lab::sim {
@@ -97,7 +98,8 @@ TEST_F(Simulate, CellularStillRescuesFramesWhenStreamsThatShareAChannelResend) {
   }
   // It saves a fifth of the frames that the radio does not, at the least.
   EXPECT_GT(rescued, std::reduce(missed[1].begin(), missed[1].end()) / 4);
-  EXPECT_GT(rescued, resent / 50);
+  EXPECT_GT(rescued, resent / 50) << "the known issue has grown";
+  known_bug([&] { EXPECT_GT(rescued, resent / 25); });
   // Its own messages collide too, so its net gain is within the noise of 32 seeds. It must do no clear harm.
   for (std::vector<int>& each : missed) std::ranges::sort(each);
   EXPECT_LT(missed[1][16], missed[0][16] * 5 / 4);
