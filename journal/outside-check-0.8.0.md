@@ -370,3 +370,29 @@ So the search says nothing about those. The ledger's model tests them with trans
 
 **Generated frames with `built_in` claim the built-in codec.** So senders presume them decoded on a crowded channel, as they do the real encoder's. The checker still fails a frame that is shown without its references, so no violation is hidden.
 The shipped scenarios' figures for crowded channels are therefore those of our encoder. A program's own encoder gets no such presumption, and may do worse there.
+
+## The mends, broken in their middle
+
+These runs are of 31bb6f2a, which has the mends of day files and of the close's uplink. The load was 90 to 185.
+
+| what | how | result |
+| --- | --- | --- |
+| specs-7 | as it is written | It holds. The close was still at work when the script's time ended, as in 0.7.0. |
+| Bad day files | Up to four of the five copies of every file were deleted, cut or flipped. Eight power cuts came while relays fetched them, and cars drove. | Every bill was right or unsure, and all files came back. |
+| A file that no relay has | Its archive was restored on one relay, after killed tries, and two relays then lost power. | Only that day was unsure meanwhile, and cars were still acknowledged. The last bill equals the carrier's count. |
+| Bills that wait for a close | The close was paused or killed, and a relay lost power. | They were sure and right after the pause. After the kill they gave up in 12 s, and said what to do. |
+| Conversion, closes, backups and restores, on five relays and on three | as before | Both held, also with a file gone on each relay. |
+
+## Changed tests and rules
+
+Every change to an existing test, to the lab's models and to the checker since 35a9f257 was read. These are looser, and the rest are as strict or stricter.
+
+| test or rule | what it now allows |
+| --- | --- |
+| the tests under ARM64 | They leave out each test that takes over a second of CPU natively, and the ledger's conversion. Which tests those are can vary with the machine. |
+| `ChannelUse::is_ending_its_wait` | A frame that goes unsent as a wait ends is no longer taken for a yield. It still counts as missed, and a real yield is judged as before. |
+
+`FarHomes.AnEntryOfABusyRelay…` now draws its numbers in x86's order everywhere. The other order gave 150 bytes, where under 150 are allowed, so that bound has no margin.
+The dense jam's passing test first had 6 of the 20 seeds of its expected failure. All 20 pass, and it has them again.
+
+Nobody else has checked two more changes to our copies of the cases. `clients` tells the lost view from a grey notice by its colour, since their luma is now alike. workers-8 uses the generator's renamed option.
