@@ -4,21 +4,10 @@
 
 #include "lab/sim/healed.h"
 #include "lab/sim/random_scenario.h"
-#include "sim/judged_run.h"
-#include "support/known_bug.h"
+#include "sim/known_breach.h"
 
 namespace sidelink::lab::sim {
 namespace {
-
-// Some seed, from the first on, is expected to break that clause.
-void expect_known_breach(const std::string& text, const std::string& clause, uint64_t seeds = 1) {
-  const auto kept = testing::Not(testing::HasSubstr("[" + clause + "]"));
-  Scenario scenario = scenario_from(text);
-  std::string verdict;
-  for (scenario.seed = 1; scenario.seed <= seeds && testing::Value(verdict, kept); ++scenario.seed)
-    verdict = judged_run(scenario, 1).verdict;
-  known_bug([&] { EXPECT_THAT(verdict, kept); });
-}
 
 // That scenario of the fault search is expected to break that clause. Any change of timing moves the bug to
 // other seeds of the scenario, so those are tried next.
@@ -195,17 +184,39 @@ TEST(KnownBugOfTheSearch, ALoneFastStreamOnSlotsHasNoRescues) {
   expect_known_breach_in_search(93000003781, "failover.rescues_stopped");
 }
 
-void expect_no_stall(const Scenario& scenario) {
+std::vector<std::string> stalls_of(const Scenario& scenario) {
   const ScratchFolder folder;
-  ASSERT_TRUE(simulate(scenario, {folder / "out", 1}));
-  ASSERT_TRUE(check::judge(folder / "out", 1, [&](const check::Convoy& convoy) {
-    EXPECT_THAT(find_stalls(scenario, convoy), testing::IsEmpty()) << "seed " << scenario.seed;
+  std::vector<std::string> stalls;
+  EXPECT_TRUE(simulate(scenario, {folder / "out", 1}));
+  EXPECT_TRUE(check::judge(folder / "out", 1, [&](const check::Convoy& convoy) {
+    std::ranges::move(find_stalls(scenario, convoy), std::back_inserter(stalls));
   }));
+  return stalls;
+}
+
+void expect_no_stall(const Scenario& scenario) {
+  EXPECT_THAT(stalls_of(scenario), testing::IsEmpty()) << "seed " << scenario.seed;
+}
+
+// Its journeys happen to average 30 ms, so each repair is likelier to be late than not, and is refused.
+TEST(KnownBugOfTheSearch, ASoundCellWhoseJourneysHappenToBeSlowHasNoRepairForSeconds) {
+  Scenario scenario = random_scenario(83000001386);
+  std::vector<std::string> stalls;
+  for (uint64_t other = 1; other <= 200 && stalls.empty(); scenario.seed = other++)
+    stalls = stalls_of(scenario);
+  known_bug(
+      [&] { EXPECT_THAT(stalls, testing::Not(testing::Contains(testing::HasSubstr("gets no repair")))); });
 }
 
 TEST(FoundSeed, AStreamAtTheLeastRateOnSlotsGetsRepairsOnceAllHasHealed) {
   Scenario scenario = random_scenario(77000000686);
   for (uint64_t other = 1; other <= 12; scenario.seed = other++) expect_no_stall(scenario);
+}
+
+// Its sender stops first, and the relay that it then asks is dead.
+TEST(FoundSeed, AStoppedReceiverHearsOfItInTime) {
+  EXPECT_THAT(judged_run(with_drawn_limits(random_scenario(83000001005), 1), 1).verdict,
+              testing::Not(testing::HasSubstr("[budget.not_barred]")));
 }
 
 TEST(ShortStreams, NoneWaitsWhileOnlyOneOtherIsOnTheAir) {
@@ -312,16 +323,7 @@ TEST(KnownBug, MostSeedsOfThatRoadHaveViewingsWithoutAFrame) {
 }
 
 // Each stream has three receivers that lose a quarter of the packets, and earns a repair every second or two.
-TEST(KnownBugOfJams, AReceiverGoesWithoutRescuesWhereBeaconsAloneFillTheChannel) {
-  expect_known_breach(R"(
-    duration_s = 12
-    video = {built_in = true, adaptive = true, capture_ms = 8, encode_ms = 6, decode_ms = 2.5}
-    direct.delay_ms = [0.3, 0.9]
-    convoys = [{count = 33, channel = 33, beacons = true, start_s = [0, 5], session_s = [6, 16]}])",
-                      "failover.rescues_stopped", 20);
-}
-
-TEST(KnownBugOfRoads, AStreamWaitsBesideRoomForAnElderThatCannotBegin) {
+TEST(KnownBugOfRoads, AStreamOfFixedSizeWaitsBesideRoom) {
   expect_known_breach(R"(
     duration_s = 25
     direct.delay_ms = [0.3, 0.9]

@@ -45,6 +45,7 @@ Sender& Outbound::open_stream() {
 
 // A stream that has had to give up its place on the channel ends, and the next one waits.
 void Outbound::note_picture(Instant capture, Instant now) {
+  if (sender && sender->begun() && sender->continues(capture)) parts.context.channel.note_going_on(capture);
   parts.context.channel.note_picture(capture, now);
   if (sender && sender->begun() && parts.context.channel.standing() == wire::Standing::kWaiting)
     end_stream(now);
@@ -91,6 +92,7 @@ void SendingSide::keep_to_limit(Instant now) {
 
 void SendingSide::note_sent(Instant now) {
   parts_.context.resends_sent_at = std::min(parts_.context.resends_sent_at, now);
+  if (parts_.outbound.sender) parts_.outbound.sender->note_sent(now);
 }
 
 void SendingSide::note_unaired(size_t video_bytes, bool dead, Instant now) {
@@ -117,6 +119,11 @@ ReferenceState SendingSide::references(Instant capture) {
   // A stream's first picture has its full size, and must not be held against the last stream's share.
   parts_.context.channel.note_asked(0);
   return {};
+}
+
+Duration SendingSide::radio_wait() const {
+  const std::optional<Slots>& slots = parts_.context.policy().channel.slots;
+  return slots ? slots->window : 0us;
 }
 
 bool SendingSide::key_wanted(Instant now) const {

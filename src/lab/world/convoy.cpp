@@ -356,7 +356,7 @@ void EmulatedConvoy::survey_radios(RunTime now) {
     const CarPlan& car = plan_.cars[position];
     const double crowding = shared_radio_ != nullptr ? 0 : group_.direct.crowding;
     const std::optional<double> reading = seat.survey.read(
-        shared_radio_ != nullptr ? shared_radio_->busy_time(plan_.index, position) : seat.sensed,
+        now, shared_radio_ != nullptr ? shared_radio_->busy_time(plan_.index, position) : seat.sensed,
         crowding > 0 ? crowding * (1 + sites_[raw(car.site_at(now))].airtime.excess(now)) : 0,
         Dice(scenario_.seed).of("survey")[raw(car.id)]);
     if (reading && group_.direct.gives_busy_share && seat.alive && !seat.paused)

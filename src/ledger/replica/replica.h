@@ -11,6 +11,7 @@
 #include "ledger/query/query.h"
 #include "ledger/replica/acceptor.h"
 #include "ledger/replica/carrier.h"
+#include "ledger/replica/mender.h"
 #include "ledger/replica/mover.h"
 
 namespace sidelink::ledger {
@@ -21,12 +22,13 @@ struct LedgerStatus {
   size_t shards_voting_early = 0;  // of the others, those that lack only closed days
   size_t peers = 0;                // the other homes of those shards
   size_t peers_reachable = 0;
-  size_t entries_waiting = 0;   // accepted here, and not yet saved
-  size_t shards_stalled = 0;    // in which those have had no majority for a while
-  bool founded = false;         // it knows of a ledger, and does not just go by its city file
-  bool moving = false;          // a shard has yet to move to it or from it
-  std::vector<SiteId> missing;  // the sites without which it cannot catch up
-  bool past_cover = false;      // with theirs, some shard would have lost more disks than it is covered for
+  std::vector<SiteId> peers_heard;  // which those are
+  size_t entries_waiting = 0;       // accepted here, and not yet saved
+  size_t shards_stalled = 0;        // in which those have had no majority for a while
+  bool founded = false;             // it knows of a ledger, and does not just go by its city file
+  bool moving = false;              // a shard has yet to move to it or from it
+  std::vector<SiteId> missing;      // the sites without which it cannot catch up
+  bool past_cover = false;  // with theirs, some shard would have lost more disks than it is covered for
   size_t shards_without_majority = 0;  // too few of their homes are in reach
   size_t shards_stranded = 0;          // of the whole ledger: too few of their homes are not written off
   Counters counters;
@@ -130,6 +132,7 @@ class Replica {
   Recovery recovery_;
   Mover mover_;
   Carrier carrier_;
+  Mender mender_{context_, roster_};
   std::map<SiteId, Vote> votes_;                    // only while outcomes are being collected
   std::set<std::pair<Shard, SiteId>> turned_away_;  // by a seal, and to be told where the shard goes
   std::map<SiteId, WriteUnpacker> unpackers_;
