@@ -184,6 +184,18 @@ TEST(KnownBugOfTheSearch, ALoneFastStreamOnSlotsHasNoRescues) {
   expect_known_breach_in_search(93000003781, "failover.rescues_stopped");
 }
 
+// Its frames have two packets, which may wait 20 ms for their slot.
+TEST(KnownBugOfTheSearch, ASlowStreamBehindALongWindowNoticesItsLossesTooLate) {
+  expect_known_breach_in_search(84000000346, "failover.no_rescues");
+}
+
+// The ledger and the cars have every count. The checker takes those of the receiver's first run for a part of
+// what its second still holds, which it avoids only for a car that is barred itself.
+TEST(KnownBugOfTheChecker, ItMissesFramesOfAReceiverThatRestartsBeforeItsSenderIsBarred) {
+  const std::string verdict = judged_run(with_drawn_limits(random_scenario(8716), 1), 1).verdict;
+  known_bug([&] { EXPECT_THAT(verdict, testing::Not(testing::HasSubstr("[ledger.video_figures]"))); });
+}
+
 std::vector<std::string> stalls_of(const Scenario& scenario) {
   const ScratchFolder folder;
   std::vector<std::string> stalls;
@@ -213,10 +225,11 @@ TEST(FoundSeed, AStreamAtTheLeastRateOnSlotsGetsRepairsOnceAllHasHealed) {
   for (uint64_t other = 1; other <= 12; scenario.seed = other++) expect_no_stall(scenario);
 }
 
-// Its sender stops first, and the relay that it then asks is dead.
+// Its sender stops first. The relay that it then asks is dead in one seed, and has no news in the other.
 TEST(FoundSeed, AStoppedReceiverHearsOfItInTime) {
-  EXPECT_THAT(judged_run(with_drawn_limits(random_scenario(83000001005), 1), 1).verdict,
-              testing::Not(testing::HasSubstr("[budget.not_barred]")));
+  for (const uint64_t seed : {83000001005, 84000000344})
+    EXPECT_THAT(judged_run(with_drawn_limits(random_scenario(seed), 1), 1).verdict,
+                testing::Not(testing::HasSubstr("[budget.not_barred]")));
 }
 
 TEST(ShortStreams, NoneWaitsWhileOnlyOneOtherIsOnTheAir) {
