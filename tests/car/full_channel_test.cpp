@@ -237,6 +237,14 @@ TEST_F(FullChannel, TheLastPlaceIsKeptForAnUrgentViewWhichGoesBeforeTheQueue) {
   EXPECT_TRUE(channel.has_place());
 }
 
+TEST_F(FullChannel, AStreamSaysAtOnceThatItWaitsIfTheFreePlacesAreSpokenFor) {
+  run(2 * kPeriod, [&] {
+    hear(100, kLeanPlaces - 4, Standing::kSending, Wish::kOrdinary, 10s);
+    hear(1, 8, Standing::kWaiting, Wish::kOrdinary, 5s);
+  });
+  EXPECT_EQ(channel.standing(), Standing::kWaiting);
+}
+
 TEST_F(FullChannel, OnlyAnIdleViewGivesWayAndOnlyToAnUrgentOne) {
   run(2s, [] {});
   const auto with_one_waiting = [&](Wish wish) {

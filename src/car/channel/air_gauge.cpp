@@ -34,7 +34,7 @@ constexpr double kNearlyFull = 0.85;  // of the share
 // One ration is this much of the room, and can be saved up for a burst. Many streams in one range split
 // both, because one burst strikes them all, and their resends would then swamp the channel.
 constexpr double kRationShare = 0.6;
-constexpr double kRationShareAmongMany = 0.4;  // more would take the place of a further stream
+constexpr double kRationShareAmongMany = 0.37;  // more would take the place of a further stream
 constexpr Duration kSavedFor = 15s;
 constexpr double kStreamsUnsplit = 7;
 

@@ -73,7 +73,7 @@ void Place::note_wanted(const wire::Need& need, Instant now) {
     announcing_ = !seen.has_room_for_all() && !neighbours_.all().empty();
     return;
   }
-  if (patience && now - cause_since_ < kHesitation) return;
+  if (patience && now - cause_since_ < kHesitation && !seen.is_spoken_for()) return;
   standing_ = Standing::kWaiting;
   turn_ = std::min({turn_, cause_since_, now});
 }

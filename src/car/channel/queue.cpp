@@ -51,6 +51,17 @@ bool Queue::has_room_for_all() const {
   return fits(taken_ + own_.load, std::max(others, own_.load));
 }
 
+// With only a few places, one that cannot begin where it stands would decide this.
+bool Queue::is_spoken_for() const {
+  if (kPlacesToKeepOne * own_.load > share_ || own_.wish == Wish::kUrgent) return false;
+  double ahead = 0;
+  for (const Neighbour& each : neighbours_.all()) {
+    if (each.waits(now_) && !each.repeated && now_ - each.offered_at < kPatience && is_older(each))
+      ahead += each.need.load_least;
+  }
+  return taken_ > 0 && taken_ + ahead > share_;
+}
+
 // Among the streams that wait, or those that have places. A whole row of streams that each began just after
 // the last is of one age, or three could each be older than the next.
 bool Queue::is_older(const Neighbour& other) const {

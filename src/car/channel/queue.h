@@ -40,6 +40,7 @@ class Queue {
   bool has_room() const { return fits(taken_, own_.load); }
   bool is_contended() const { return !fits(taken_, 2 * own_.load); }
   bool has_room_for_all() const;  // that may be beginning just as ours is
+  bool is_spoken_for() const;  // the streams that are known to wait before ours need more than all its room
 
   // None if there is no cause.
   std::optional<Duration> patience_to_begin(Instant listening_since) const;
