@@ -47,6 +47,18 @@ TEST(FullChannel, AJamInADetailedSceneSparesTheBeacons) {
   EXPECT_LT(summary["direct"]["beacon_loss"].get<double>(), 0.17);
 }
 
+TEST(KnownBugOfJams, ADetailedSceneCostsAtMostTwelvePercentOfBeaconsAsTheChannelFills) {
+  double worst = 0;
+  for (const check::Judgement& each : judged_seeds(scenario_from(R"(
+    duration_s = 8
+    video = {built_in = true, adaptive = true, capture_ms = 8, encode_ms = 6, decode_ms = 2.5, detail = 3.4}
+    direct.delay_ms = [0.3, 0.9]
+    convoys = [{)" + kJam + "start_s = [0, 2]}]"),
+                                                   2))
+    worst = std::max(worst, each.summary["direct"]["beacon_loss"].get<double>());
+  known_bug([&] { EXPECT_LE(worst, 0.12); });
+}
+
 TEST(FullChannel, ThinStreamsSpendWhatTheyEarnOnRepairs) {
   const auto summary = summary_of("detail = 1", "turns = true", kJam + "start_s = [0, 2]");
   EXPECT_GT(summary["cellular"]["repair_share"].get<double>(), 0.028);
@@ -58,7 +70,7 @@ TEST(FullChannel, EachOfThreeReceiversHasRescuesWhereBeaconsAloneFillTheChannel)
     video = {built_in = true, adaptive = true, capture_ms = 8, encode_ms = 6, decode_ms = 2.5}
     direct.delay_ms = [0.3, 0.9]
     convoys = [{count = 33, channel = 33, beacons = true, start_s = [0, 5], session_s = [6, 16]}])",
-                   "failover.rescues_stopped", 6);
+                   "failover.rescues_stopped", 20);
 }
 
 TEST(FullChannel, AnUrgentViewDoesNotWaitInAJam) {

@@ -41,6 +41,12 @@ bool ChannelUse::waits(CarId car, Instant capture) const {
   return (says_so(capture) || says_so(capture + 2 * kFrameDeadline)) && was_full(car, capture);
 }
 
+bool ChannelUse::is_ending_its_wait(CarId car, Instant earlier, Instant capture) const {
+  const Claimed* then = claim_at(car, capture);
+  return then != nullptr && then->standing == Standing::kWaiting && then->at <= earlier &&
+         claim_at(car, capture + 2 * kFrameDeadline)->standing >= Standing::kSending;
+}
+
 bool ChannelUse::has_company(CarId car, Instant at) const {
   const auto accompanied = [&](Instant time) {
     const Crowd* crowd = crowd_at(car, time);

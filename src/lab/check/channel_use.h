@@ -24,6 +24,8 @@ class ChannelUse {
                 Instant at) const;  // in the second before, which each count is of, or as it was filling
   // The frame captured then was not sent because the channel was full, and the car said so.
   bool waits(CarId car, Instant capture) const;
+  // Both pictures were taken in one wait, and the car said just afterwards that it has a place.
+  bool is_ending_its_wait(CarId car, Instant earlier, Instant capture) const;
   bool has_company(CarId car, Instant at) const;
 
   // The size by which a frame's income is reckoned: the nominal one, or the stream's fair share. That is an

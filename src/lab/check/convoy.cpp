@@ -141,7 +141,8 @@ Convoy::Beginnings Convoy::find_yields() const {
     for (size_t i = 1; i < stream.frames.size(); ++i) {
       const Frame& frame = stream.frames[i];
       if (frame.sent == nullptr && stream.frames[i - 1].sent != nullptr &&
-          channel_.waits(stream.sender, frame.capture()))
+          channel_.waits(stream.sender, frame.capture()) &&
+          !channel_.is_ending_its_wait(stream.sender, stream.frames[i - 1].capture(), frame.capture()))
         beginnings.insert(frame.captured);
     }
   }
