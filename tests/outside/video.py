@@ -25,6 +25,8 @@ LABELS = 256
 HORIZON = (0.5, 0.56)
 _LABEL_COLUMN, _LABEL_ROW = 6, 4
 _DARK, _LIGHT = 40, 210
+_DIMMED_DARK, _DIMMED_LIGHT = 28, 113
+_DIMMED_FOR = 1.05  # after the view was last lost, against flashes
 _SIZES = 25
 _PARAMETER_SETS = [bytes.fromhex("6742c01fda79"), bytes.fromhex("68ce3c80")]
 _FRAGMENT, _AGGREGATE, _FRAGMENT_BYTES = 28, 24, 1400
@@ -62,14 +64,15 @@ def _label_block(bits: int) -> bytes:
                     for y in range(16) for half in range(2)) + b"\x80" * 128
 
 
-def _read_label(patch: bytes) -> int | None:
+def _read_label(patch: bytes, may_be_dimmed: bool) -> int | None:
     """`patch` is the 32 by 16 grey pixels of two such blocks."""
     corners = [(2 + bit % 4 // 2 * 8) * 32 + 2 + bit // 4 * 16 + bit % 2 * 8 for bit in range(8)]
     levels = [sum(sum(patch[at:at + 4]) for at in range(corner, corner + 4 * 32, 32)) / 16
               for corner in corners]
-    if any(min(abs(level - _DARK), abs(level - _LIGHT)) > 40 for level in levels):
-        return None
-    return sum((level > 128) << bit for bit, level in enumerate(levels))
+    for dark, light, slack in [(_DARK, _LIGHT, 40), (_DIMMED_DARK, _DIMMED_LIGHT, 20)][:1 + may_be_dimmed]:
+        if all(min(abs(level - dark), abs(level - light)) <= slack for level in levels):
+            return sum((2 * level > dark + light) << bit for bit, level in enumerate(levels))
+    return None
 
 
 def _picture(number: int, samples: bytes) -> list[bytes]:
@@ -266,7 +269,9 @@ class Vp8Display(Display):
                                  stdout=subprocess.PIPE).stdout
         for number, (began, finished, _) in enumerate(one for one in self.frames if is_shown(one[2])):
             patch = patches[512 * number:512 * (number + 1)]
-            self._log.add("labelled", self._car, began, finished, _read_label(patch) if patch else None)
+            may_be_dimmed = any(0 < began - blank < _DIMMED_FOR for blank in self.blanks)
+            label = _read_label(patch, may_be_dimmed) if patch else None
+            self._log.add("labelled", self._car, began, finished, label)
 
     def _unpack(self, payload: bytes) -> None:
         """Skips the payload descriptor of RFC 7741."""
