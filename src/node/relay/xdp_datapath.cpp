@@ -185,6 +185,7 @@ Result<Datapaths> open_on(const xdp::Link& link, UdpSocket& first, size_t worker
       return fail(opened.error());
     all.push_back(datapath);
   }
+  program->follow_addresses();  // only now, since the first outlet hears of every later change
   return program->attach(link.interface).map([&] { return all; });
 }
 

@@ -218,7 +218,6 @@ Result<Program> Program::load(const Address& listen, size_t workers, size_t queu
     return fail("the kernel refuses the program: {}. Before Linux 6.6, that also takes CAP_PERFMON",
                 last_error());
   for (size_t worker = 0; worker < workers; ++worker) made.admit(worker, {});
-  made.follow_addresses();
   return made;
 }
 
