@@ -15,7 +15,8 @@ class SlowComputer(FleetTest):
         subprocess.check_call(shoot.split())
         receiver = self.loopback_car(2, watching(1)).start()
         video = f'source = "{clip}"\nwidth = 1920\nheight = 1080\nspeed = 4\nbitrate_mbps = 20'
-        self.loopback_car(1, f"[video]\n{video}\nhorizon = [0.5, 0.5]\nautostart = true").start()
+        radio = "rate_mbps = 100"  # On a usual one, the channel would reduce these frames first.
+        self.loopback_car(1, f"{radio}\n[video]\n{video}\nhorizon = [0.5, 0.5]\nautostart = true").start()
 
         def reason() -> object:
             return (receiver.api("GET", "status")["watching"][0]["covers"] or {}).get("reason")
