@@ -110,7 +110,7 @@ In 60 s of `passing` at a fixed size, each of three seeds broke `waited_though_c
   The car's patience with it is a second or more, and once that stream is overdue it has no end.
 - Twice it also counted a far stream of which it had decoded a packet in the last half second, after the checker had stopped counting that one.
 
-So the rule that nobody starves and the rule that nobody waits beside room conflict where cars hear different streams. Judging an elder by the foreign load in its own offer would mend a part. It is not built.
+So the rule that nobody starves and the rule that nobody waits beside room conflict where cars hear different streams. Judging an elder by the foreign load in its own offer would mend a part, we thought. [It did not](air-at-0.8.0.md#what-stands-in-the-way).
 One of those runs also broke `started_on_full_channel`, and one `stream_did_not_start`.
 
 ## Colliding key frames

@@ -40,7 +40,7 @@ Saving up a whole failover gave 10, but starved a new stream's receivers of thei
 
 ## What is left
 
-**`jam-dense` is not mended.** The six clean runs above were luck: on the last build, 6 of 20 runs of 12 s broke `rescues_stopped`. Our new test of three seeds failed with them, and is now an expected failure.
+**`jam-dense` was not mended by this,** but [later by more income](air-at-0.8.0.md#the-last-changes-and-what-each-gave). The six clean runs above were luck: on the last build, 6 of 20 runs of 12 s broke `rescues_stopped`. Our new test of three seeds failed with them, and is now an expected failure.
 In the one that we traced, the stream could pay for one repair every 1.7 s, and three receivers each need a rescue every 6 or 7 s. A quarter of repairs fail, and what the pace had saved and lent still emptied the window for its last 3 s.
 
 | tried | runs that broke it |
