@@ -19,6 +19,7 @@ We repeated that in two ways. Under `run`, all processes were stopped together f
 | The first reading after a stall was set against video that still waited in the socket, or had been dropped there. | the product's | A late reading and the next are left out. | 19.1% of beacons lost under stalls of up to 0.4 s | 15.4% |
 
 With these mends, a jam on real processes that were stopped for 45% of the time skipped 0 to 7 pictures with room in each of three runs, where it had skipped 43 and 59.
+On the last build, twelve streams that were stopped for up to 0.4 s at a time kept every promise, and so did a jam that was stopped for up to 0.15 s. Each is one run.
 The city's six frames of one packet were on roads. We repeated such frames only under stalls, and cannot say that they are gone.
 
 ## Two more that the same runs found
