@@ -54,7 +54,7 @@ With [long shots refused](long-shots.md), 17 of seeds 83000000000 to 83000001499
 | 1 | no repair was bought for 4.5 s in a sound cell |
 | 2 | 145 bytes were shown under the wrong day (0307), and a stopped car went on for over 5 s (1005). Both failed before, and were not traced |
 
-So two thirds are now of one kind. Seven of those eleven may shrink their frames. The encoder's pace allows nothing for the radio's window, and that is the next thing to try.
+So two thirds are now of one kind. Seven of those eleven may shrink their frames. The encoder's pace allows nothing for the radio's window, and [that has since been mended](street-at-0.8.0.md#what-was-mended).
 
 ## A resend that went twice
 
