@@ -34,11 +34,11 @@ The times are of c0cef937. A listed car's memory is the peak of an idle relay, b
 
 The functions that grow most in user space wait for memory, or visit streams that are no longer served. The tables hold three to four streams for each that is: a shed stream keeps its sessions for 20 s, and its accounts for 30.
 The benchmark makes many of those, since its cars ask for no repairs until a second before the measured time, and the arc then narrows to a third. So this is the figure just after a burst, and that of a long overload was not measured.
-The rounds and the fetching are a fifth to a third of the gap. In the kernel the largest rises are in softirq work on the worker's core, and none is over 0.35 µs. The load lagged by 0.4 to 1.1 s, so it did not offer all that it should.
+The rounds and the fetching are a fifth to a quarter of the gap. In the kernel the largest rises are in softirq work on the worker's core, and none is over 0.35 µs. The load lagged by 0.4 to 1.1 s, so it did not offer all that it should.
 
 | what could be done | its likely gain | why it is not in |
 | --- | --- | --- |
-| Huge pages for the heap | From -3 to +19% at ten times the cars, and 8% on average in six pairs. None at the peak. | The allocator reads that setting only from the environment, and [an earlier trial](relay-capacity.md) had a hold of 7 ms with it. |
+| Huge pages for the heap | From -3 to +19% at ten times the cars, and 9% on average in six pairs, in which the side without them was also being profiled. None at the peak. | The allocator reads that setting only from the environment, and [an earlier trial](relay-capacity.md) had a hold of 7 ms with it. |
 | Leave idle accounts out of the rounds | 2 to 3% | Those rounds decide when counts are saved, and what a restarted car is told. The gain is under the runs' spread, and there was no time to search such a change for short bills. |
 
 ## Races
