@@ -73,8 +73,16 @@ Result<> Witnesses::check_archives(const Layout& layout, const Filter& filter, c
   });
 }
 
+Layout for_a_glance(Layout layout) {
+  layout.patience.lasts = std::min<Duration>(layout.patience.lasts, 3s);
+  return layout;
+}
+
 Witness::Witness(const Witnesses& witnesses, Layout layout, Filter filter)
-    : layout_(std::move(layout)), filter_(std::move(filter)), reader_(witnesses.reader) {
+    : layout_(std::move(layout)),
+      elsewhere_(for_a_glance(layout_)),
+      filter_(std::move(filter)),
+      reader_(witnesses.reader) {
   for (const fs::path& path : witnesses.stamps)
     files_.push_back({path, StampsSeen::load(path, witnesses.reader)});
 }
@@ -88,7 +96,7 @@ Result<Witness::Looks> Witness::look(File& file, const AskSite& ask, bool for_a_
   const auto look_elsewhere = [&] {
     if (!filter_.car || lost_elsewhere) return;
     lost_elsewhere.emplace(layout_.asks_at_once, [&] {
-      return file.seen->shows_a_loss_elsewhere(layout_, shard_of(*filter_.car), ask, kShardThreads);
+      return file.seen->shows_a_loss_elsewhere(elsewhere_, shard_of(*filter_.car), ask, kShardThreads);
     });
   };
   const auto look_at_all = [&](const std::function<void()>& have_days) {
@@ -133,10 +141,11 @@ Result<> Witness::stamp(File& file, const Looks& looks, const Stamping& stamping
   if (!file.seen) return {};
   if (Result<> writable = can_write_beside(file.seen->path()); !writable) return writable;
   std::vector<Result<>> stamped(looks.size());
-  std::ignore = for_each_index(looks.size(), kShardThreads, [&](size_t index) {
-    stamped[index] = stamping(*file.seen, looks[index]);
-    return Result<>();
-  });
+  std::vector<Aside<Result<>>> begun;
+  begun.reserve(looks.size());
+  for (const StampsSeen::Look& look : looks)
+    begun.emplace_back(true, [&] { return stamping(*file.seen, look); });
+  std::ranges::transform(begun, stamped.begin(), &Aside<Result<>>::get);
   Result<> all = fleet::lock_folder(file.seen->path().parent_path()).and_then([&](const Descriptor&) {
     const Result<bool> lost = file.seen->compare_with_the_file(layout_, ask, kShardThreads);
     file.overtaken = lost == true;

@@ -2,8 +2,7 @@
 
 #include <fmt/ranges.h>
 
-#include <thread>
-
+#include "ledger/query/fibers.h"
 #include "ledger/query/read.h"
 #include "ledger/query/sections.h"
 
@@ -126,7 +125,7 @@ Result<bool> await_close(const Layout& layout, Filter filter, Day day, const Ask
                          Duration patience) {
   constexpr int kLooksInPatience = 20;
   auto advanced = std::chrono::steady_clock::now();
-  for (;; std::this_thread::sleep_for(patience / kLooksInPatience)) {
+  for (;; pause_for(patience / kLooksInPatience)) {
     const auto began = std::chrono::steady_clock::now();
     ShardSet done = filter.left_out;
     const auto read = [&](Shard shard) {
