@@ -15,7 +15,7 @@ In the model of `door_test.cpp`, a worker at 90% that is 30% slower for 200 ms w
 | --- | --- |
 | Reopen quickly to the widest that the arc had in the last 0.4 to 0.8 s (3d732578) | It gained near the peak, as the table below shows. **It lost at ten times the cars,** where the relay had 570 to 645 MB against 437 to 456. |
 | Reopen only once, then by halves, and by a third at most (9a801b25) | It swung less, but gained nothing that we could measure under a deep overload, and needed three more variables. |
-| **Widen quickly while nearly all is open** (91080401) | Near the peak it acts as the first did, and under a deep overload it is the old door. It has no state. |
+| **Widen quickly while nearly all is open** (91080401) | In the model it mends the slow moment as the first did, and under a deep overload it is the old door. It has no state. |
 | A longer patience, as 0.7.0 had | Not built. That relay kept its repairs by leaving rounds unanswered, and real cars leave such a relay. |
 
 The old door and the first option took three turns on a quiet virtual machine, with one worker on three cores (965a8285 and bfd554ad, `bench/relay/trial.py`). Every other run of 21,000 cars had huge pages, which made no difference there.
@@ -27,7 +27,8 @@ The old door and the first option took three turns on a quiet virtual machine, w
 | 24,000 | 73, 84, 76 | 88, 89, 88 |
 
 So the gain is just past the peak, and none shows at 19,000 cars. In the runs that lost most there, the worker was 95 to 99% busy: that host had made it slower, and it was really full.
-[The final figures](relay-at-0.8.0.md) have the chosen rule beside 0.7.0.
+**The chosen rule did not repeat that gain.** [Beside 0.7.0](relay-at-0.8.0.md), on another host, it delivered 79 to 86% with 21,000 cars and 67 to 75% with 24,000, and 0.7.0 more.
+The old door was not in those turns. Real cuts may often pass 70%, below which this rule does nothing; that was not traced. Its only measured gain is on the slowed worker below.
 
 ## Wrong guess: spare time after a cut tells how much is missing
 

@@ -4,20 +4,40 @@ Every figure is on a veth pair or loopback. **No real network card was tried.** 
 
 ## The limits
 
-| | 0.7.0 | now | limit | |
+| | 0.7.0 | b0552c3f | limit | |
 | --- | --- | --- | --- | --- |
-| repairs at ten times its cars, as a share of its peak | 55% | 77, 82, 88% | 90% | missed |
-| streams then served well, beside the most | under 1% | 68, 74, 79% | 75% | missed in two runs |
-| packets for each CPU-second against coturn, with sockets | 0.67 to 0.77 | 0.75, 0.65, 0.84 | 1 | missed |
-| the same with AF_XDP | | 1.7, 1.4, 1.7 | 2 | missed |
-| 100,000 cars return to four cores | over 5 s | 2.76, 3.30, 2.90 s | 3 s | missed in one run |
-| CPU with 1,000 cars, on loopback | 54 to 71% | 22 to 24% | 25% | met, but 31 to 37% over veth |
-| a served car | 6.9 kB | 4.4 kB | 7 kB | met |
+| repairs with 180,000 cars, as a share of that turn's peak | 29, 34, 24% | 76, 73, 83% | 90% | missed |
+| streams then served well, beside the most | none | 66, 70, 91% | 75% | missed in two runs |
+| packets for each CPU-second against coturn, with sockets | 0.67 to 0.77, earlier | 0.79, 0.74, 0.67 | 1 | missed |
+| the same with AF_XDP | | 1.7, 1.4, 1.8 | 2 | missed |
+| 100,000 cars return to four cores | over 5 s, earlier | 3.29, 3.10, 3.48 s | 3 s | missed |
+| CPU with 1,000 cars on loopback, at a hold p99 of 0.43 to 0.46 ms | 61, 61, 65% | 23, 26, 23% | 25% | missed in one run |
+| a served car, earlier | 6.9 kB | 4.4 kB | 7 kB | met |
 | a listed car, of 200,000 and of 600,000 | | 0.71 and 0.62 kB | 0.7 kB | met only by long lists |
 
-The times are of c0cef937. A listed car's memory is the peak of an idle relay, by `--only listed`, in one run each. Each further car adds 0.58 kB, and any long list costs about 27 MB besides, most likely for the buffers that read it in parts.
+Ours are at the highest rate at which 99% were in time. coturn's are at 90,000 a second, the highest that it was offered, so the ratios may flatter us.
+With 180,000 cars the benchmark calls 27,000 to 45,000 bills wrong, against 59 to 896 for 0.7.0. In each run that is just the number of cars that gave up reporting, and still held their counts.
+A listed car's memory is the peak of an idle relay, by `--only listed`, in one run each. Each further car adds 0.58 kB, and any long list costs about 27 MB besides, most likely for the buffers that read it in parts.
+
+## Just past the peak, 0.7.0 still delivers more repairs
+
+This regression is **not mended.** [Widening the door quickly](door-at-the-peak.md) was meant to, and these runs show no gain from it.
+
+| cars | | 0.7.0 | b0552c3f |
+| --- | --- | --- | --- |
+| 19,000 | repairs delivered, % | 92, 100, 100, 91, 100, 99 | 81, 97, 99, 100, 82, 94 |
+| | rounds answered, % | 60 to 99 | 79 to 98 |
+| 21,000 | repairs delivered, % | 96, 96, 95 | 86, 84, 79 |
+| | streams served well | 4,708, 4,524, 4,449 | 3,573, 3,552, 3,260 |
+| | rounds answered, % | 65, 58, 47 | 83, 81, 75 |
+| | hold p99, ms | 12.5 to 13.0 | 3.5 to 4.0 |
+| 24,000 | streams served well | 447, 855, 1,532 | 3,511, 3,602, 3,639 |
+
+0.7.0 buys its repairs there with unanswered rounds and a longer queue. Generated cars put up with that, and real ones should leave, but we have not compared the two with real cars. Letting rounds wait longer before the door narrows is not done.
 
 ## What stands in the way
+
+**The restart: not done.** Its [parts](crowds-at-the-door.md#beside-070) include 0.4 s to start, and 0.72 s before a car whose attach was dropped asks again. An earlier host gave 2.76 to 3.30 s.
 
 **Sockets against coturn: out of reach.** Our kernel time and tags alone are all that coturn spends, and a forwarder that does nothing reaches only 1.0 to 1.3. [The profile](relay-datagram-cost.md#what-stands-between-sockets-and-coturn) has each part.
 
@@ -34,7 +54,7 @@ The times are of c0cef937. A listed car's memory is the peak of an idle relay, b
 
 The functions that grow most in user space wait for memory, or visit streams that are no longer served. The tables hold three to four streams for each that is: a shed stream keeps its sessions for 20 s, and its accounts for 30.
 The benchmark makes many of those, since its cars ask for no repairs until a second before the measured time, and the arc then narrows to a third. So this is the figure just after a burst, and that of a long overload was not measured.
-The rounds and the fetching are a fifth to a quarter of the gap. In the kernel the largest rises are in softirq work on the worker's core, and none is over 0.35 µs. The load lagged by 0.4 to 1.1 s, so it did not offer all that it should.
+The rounds and the fetching are a fifth to a quarter of the gap. In the kernel the largest rises are in softirq work on the worker's core, and none is over 0.35 µs. The load lagged by 0.4 to 1.1 s in those profiles, and by under 20 ms in the runs of the first table.
 
 | what could be done | its likely gain | why it is not in |
 | --- | --- | --- |
@@ -64,6 +84,6 @@ Real cars never filled the lobby, and no run flooded both of a stream's relays.
 ## What the gains cost
 
 - A busy worker reads by the clock, so the hold p99 with 1,000 cars rose from 0.2 to 0.45 ms.
-- Past its peak a relay sheds streams that 0.7.0 would have served late or without their rounds. [The door at the peak](door-at-the-peak.md) has that trade.
+- Past its peak a relay sheds streams that 0.7.0 would have served late or without their rounds.
 - A shed car keeps its counts until a relay lets it in. With no other relay, as in the benchmark, its bill is short until then.
 - A relay that is killed loses the counts of its last lost downlinks, [as before](bugs/lost-downlinks-before-a-kill.md).
