@@ -196,6 +196,23 @@ TEST(KnownBugOfTheChecker, ItMissesFramesOfAReceiverThatRestartsBeforeItsSenderI
   known_bug([&] { EXPECT_THAT(verdict, testing::Not(testing::HasSubstr("[ledger.video_figures]"))); });
 }
 
+void expect_known_breach_with_limits(uint64_t seed, const std::string& clause) {
+  const std::string verdict = judged_run(with_drawn_limits(random_scenario(seed), kLimitedShare), 1).verdict;
+  known_bug([&] { EXPECT_THAT(verdict, testing::Not(testing::HasSubstr("[" + clause + "]"))); });
+}
+
+TEST(KnownBugOfTheSearch, TheLedgerCountsTooManyFramesAsRescued) {
+  expect_known_breach_with_limits(84000001068, "ledger.video_figures");
+}
+
+TEST(KnownBugOfTheSearch, ABillIsShortAfterBothCarsAndTheirCutOffRelayLoseTheirDisks) {
+  expect_known_breach_with_limits(84000000703, "ledger.incomplete");
+}
+
+TEST(KnownBugOfTheSearch, AReceiverWhoseSenderHasStoppedHearsOfItsOwnStopLate) {
+  expect_known_breach_with_limits(84000001086, "budget.not_barred");
+}
+
 std::vector<std::string> stalls_of(const Scenario& scenario) {
   const ScratchFolder folder;
   std::vector<std::string> stalls;

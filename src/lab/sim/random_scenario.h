@@ -8,6 +8,8 @@
 
 namespace sidelink::lab::sim {
 
+inline constexpr double kLimitedShare = 0.25;  // of the scenarios of an ordinary search
+
 inline constexpr Duration kHealedTime = 7s;
 
 Scenario random_scenario(uint64_t seed);

@@ -26,7 +26,6 @@ namespace fs = std::filesystem;
 
 constexpr rlim_t kCpuSecondsMax = 120;
 constexpr uint64_t kRecordsKept = 50;  // later failures keep only their scenario and cause
-constexpr double kLimitedShare = 0.25;
 constexpr const char* kScenarioFile = "scenario.toml";
 constexpr const char* kCauseFile = "cause.txt";
 constexpr const char* kCasesFile =
