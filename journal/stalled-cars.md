@@ -20,7 +20,8 @@ We repeated that in two ways. Under `run`, all processes were stopped together f
 
 With these mends, a jam on real processes that were stopped for 45% of the time skipped 0 to 7 pictures with room in each of three runs, where it had skipped 43 and 59.
 On the last build, twelve streams that were stopped for up to 0.4 s at a time kept every promise, and so did a jam that was stopped for up to 0.15 s. Each is one run.
-The city's six frames of one packet were on roads. We repeated such frames only under stalls, and cannot say that they are gone.
+The city's six frames of one packet were on roads, and are not mended. [Its next run](where-the-time-goes-at-0.8.0.md) had no skip beside room and no early yield, but 93 such frames, with the emulator up to 221 ms late at p99.
+Our stalled jams had them before and after these mends, 13 to 27 a run and then 7 to 25. Whether the mends added to the city's count is not known.
 
 ## Two more that the same runs found
 
