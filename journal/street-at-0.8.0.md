@@ -62,7 +62,7 @@ With `--limits`, 4 of seeds 8500 to 8749 failed, all as at 35a9f257. Two are slo
 ## What was mended
 
 **A slow encoder allows for the radio's window.** Encoding may take half of the time that is left, and the window of a radio with slots is now taken off first.
-Of 64 scenarios of the search whose slow encoder may shrink its frames on described slots, 12 failed before and 4 after. Three of those four have 0.5 Mbps or less, and withheld a frame. These are four convoys for 8 s:
+Of 64 scenarios of the search whose slow encoder may shrink its frames on described slots, 11 failed before and 4 after. Three of those four have 0.5 Mbps or less, and withheld a frame. These are four convoys for 8 s:
 
 | window, camera and encoder, ms | missed, % | share of the picture that is sharp |
 | --- | --- | --- |
