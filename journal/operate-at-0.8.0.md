@@ -56,7 +56,7 @@ It is not stuck there: frames that are lost while repairs are off do not count, 
 | the slowest other page, s (1) | | | 0.27 |
 | readings and polls, % of the relays' work (1) | 1.17 and 0.59 | 0.33 and 0.33 | 0.15 and 0.22 |
 
-The polls' share is a difference of two small times, and is rough. In the last column the four cores were full. The bill of the whole fleet and the split by senders take up to a minute, and their pages say meanwhile that they are being read.
+The polls' share is a difference of two small times, and is rough. In the last column the four cores were full. The bill of the whole fleet and the split by senders take about a minute, and their pages say meanwhile that they are being read.
 
 ### A running relay was called down
 
