@@ -113,7 +113,22 @@ It ran on 35a9f257, under a load of 100 to 370 from other work. No sanitizer rep
 | the tests on ARM64 ran out of time | they had grown to about 1,500 CPU-seconds natively, and QEMU is up to twenty times slower | see below |
 | five tests on ARM64 aborted | QEMU 7.2 fails when a child starts a thread and its parent had some | a process runs only one suite, which cures one of them; the conversion's six are left out |
 | one test on ARM64 gave 150 bytes, where it asks for under 150 | it drew two numbers in one call's arguments, and the compilers chose other orders | it draws in x86's order. The bound stands, and has no margin |
-| four real-time programs | the load, by their messages. That was not proved | |
+| four real-time programs | one was a race in the product, as below. The others were the load, by their messages, which was not proved | |
 
 The emulated step now leaves out each test that takes over a second of CPU time natively. It runs 2,160 of 2,388 tests, in 4,400 CPU-seconds. **That is looser than 0.7.0,** which left out four named kinds.
 A list of names lost: the time is spread over some forty suites, and such a list had already gone stale once. The price is that the border moves a little with the machine.
+
+## The runs of the release
+
+| commit | machine | minutes | what failed |
+| --- | --- | --- | --- |
+| fea92253 | warm, and shared until the real-time tests | 18 | `.ci/installed`, which found the package of 0.7.0 beside the new one |
+| 192bf783 | warm and quiet | 15 | `test_xdp`, `outside.rejoins` and `test_slow_computer` |
+
+None of those three had to do with the last changes, and each had a cause.
+
+- **`test_xdp` had found a race in the product.** The XDP program read the machine's addresses before anything listened for changes, so an address that came between the two was missed. The relay then took everything in through the kernel.
+  In 16 runs side by side, five counted about half of their datagrams; after the fix, none of 24 did. We first blamed the test, and a neighbour that was not yet known. The same failure under the sanitizers, an hour earlier, had been put down to the load.
+- **`outside.rejoins` could not read a dimmed picture.** A view came back for the third time in 894 ms, and was rightly dimmed for a second. The check now reads dimmed labels, but only in the second after a lost view.
+- **`test_slow_computer` passed only when the computer stalled.** Its 20 Mbps did not fit the channel, which reduced the frames first. It took 0.4 to 5 s to pass, and with a smaller picture mostly never did, which refuted our guess that frames were late.
+  Its sender now has a radio with room, and it passes within about a second.

@@ -870,3 +870,4 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [The allowance for rounding hid a fivefold overcharge](platforms-7-rounding-hid-an-overcharge.md)
 - [Thin streams waited for eight misses after a failover](thin-streams-waited-for-rescues-after-a-failover.md)
 - [The relays' counts of frames stood still](frames-that-no-relay-counted.md)
+- [A repair that was never billed](lost-downlinks-before-a-kill.md)
