@@ -396,3 +396,31 @@ Every change to an existing test, to the lab's models and to the checker since 3
 The dense jam's passing test first had 6 of the 20 seeds of its expected failure. All 20 pass, and it has them again.
 
 Nobody else has checked two more changes to our copies of the cases. `clients` tells the lost view from a grey notice by its colour, since their luma is now alike. workers-8 uses the generator's renamed option.
+
+## The last build of the fourth check
+
+The release's code is **31bfdd1a**. Its product differs from that of 192bf783 only in when AF_XDP reads the machine's addresses, so runs of both count here. The load was 10 to 95.
+There was **no wrong sure bill, and no acknowledged byte was lost.** One run failed.
+
+| what | build | result |
+| --- | --- | --- |
+| `paths/load.py`, seed 880107, harsh | 192bf783 | **It failed.** One uplink of 210 bytes was not billed, which is 0.28% of that thin run's 76 kB. The script allows 0.1%, and promise 4 allows 0.5% with faults. No view blanked late. |
+| the same, repeated to keep its record | 192bf783 | It held, so **the failure is not traced.** That car still held 15 entries in the failing run, and 14 in this one and on 35a9f257, so it may only have been waiting to report. |
+| `paths/load.py`, seeds 884303 and 884307 (harsh) | 192bf783 | They held through 225 and 159 faults and handoffs. The bills lacked 75 and 0 bytes, and the longest wait for a path was 1.01 s. |
+| `paths/load.py`, seeds 884403 and 884404 (harsh) | 31bfdd1a | They held through 196 and 136. The bills lacked 0 and 406 bytes, and the longest wait was 1.13 s. |
+| `epochs/load.py`, seeds 4302 and 4402 | both | They held, with 47 and 78 sure bills. The last bills lacked 0 and 63 bytes of about 2.4 MB. |
+| 3,400 generated cars under faults, seeds 4304 and 4405 | both | No total fell, and every car was billed its own count. |
+| Conversion, closes, backups and the three disasters, seeds 4301 and 4401 | both | They held. The last bills lacked 0 and 210 bytes of about 3.5 MB. |
+| Bad day files and waiting bills, broken in their middle, seed 4305 | 192bf783 | It held, and billed every byte. |
+| The upgrade by the changelog's steps, seed 4306 | 192bf783 | All 55 bills were sure, and each car's last equals the carrier's count. |
+| Formats 1 to 6 and 8; the listener; late sites; the advice to restore | 192bf783 | They were as on 35a9f257. The listener's script now passes. |
+| epochs-8 | both | It holds: none of 57 and 72 bills gave up. |
+| specs-7, keys-10, fleet-5, connectors-4, operator-14, suspects-14 and `platforms` | 192bf783 | They hold. |
+| clients-5, both scripts | one on each | They hold: see below. |
+
+**Our copies of the cases could not read a dimmed picture.** A view that comes and goes is now dimmed, so `clients` and `screens` took its bar code for damage. That left one script of clients-5 without a verdict since the second check, and could have hidden a stale picture.
+Their readers now take both forms, and nobody else has checked that change. The other script of clients-5 also needs idle cores: it had 18 and 20 pictures beside other work, and 86 alone.
+
+epochs-3 holds, but shows less than it did. It knew a sealed shard by a backup that failed, and backups now wait. Its whole run took 42 s, with six backups, so none can have waited for the 30 s of that bug.
+
+The changes to `tests/outside/video.py` and `test_slow_computer` are as strict. The first reads a dimmed label only within 1.05 s of a blank.
