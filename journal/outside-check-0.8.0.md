@@ -303,7 +303,7 @@ The case had held once on the ledger's branch, and 0.7.0 held it once beside oth
 
 # The fourth check
 
-Again the checker wrote none of the code. It ran all the kept cases on one build for the first time, and then checked the last build.
+Again the checker wrote none of the code. It ran all the kept cases on one build for the first time, and then checked [the last build](#the-last-build-of-the-fourth-check).
 The first build was **35a9f257**, with five cases at a time on eight shared cores, while the machine's load was 80 to 350. It gave **no wrong answer and lost no data**. It showed one stoppage that is new since 0.7.0.
 
 ## All the kept cases on 35a9f257
@@ -405,7 +405,9 @@ There was **no wrong sure bill, and no acknowledged byte was lost.** One run fai
 | what | build | result |
 | --- | --- | --- |
 | `paths/load.py`, seed 880107, harsh | 192bf783 | **It failed.** One uplink of 210 bytes was not billed, which is 0.28% of that thin run's 76 kB. The script allows 0.1%, and promise 4 allows 0.5% with faults. No view blanked late. |
-| the same, repeated to keep its record | 192bf783 | It held, so **the failure is not traced.** That car still held 15 entries in the failing run, and 14 in this one and on 35a9f257, so it may only have been waiting to report. |
+| the same, repeated to keep its record | 192bf783 | It held, so **the failure is not traced.** That car still held 15 entries in the failing run, and 14 in the three that held, so it may only have been waiting to report. |
+| the same seed, once | 31bfdd1a | It held, and billed every byte. |
+| Three relays on AF_XDP, with kills and changes to their links | 31bfdd1a | Repairs always came back, and six bills equal the count at the cars. After an MTU of 1,000, one car's was 460 bytes over it. That fits 23 fragments' headers, which our counter does not see. |
 | `paths/load.py`, seeds 884303 and 884307 (harsh) | 192bf783 | They held through 225 and 159 faults and handoffs. The bills lacked 75 and 0 bytes, and the longest wait for a path was 1.01 s. |
 | `paths/load.py`, seeds 884403 and 884404 (harsh) | 31bfdd1a | They held through 196 and 136. The bills lacked 0 and 406 bytes, and the longest wait was 1.13 s. |
 | `epochs/load.py`, seeds 4302 and 4402 | both | They held, with 47 and 78 sure bills. The last bills lacked 0 and 63 bytes of about 2.4 MB. |
@@ -424,3 +426,18 @@ Their readers now take both forms, and nobody else has checked that change. The 
 epochs-3 holds, but shows less than it did. It knew a sealed shard by a backup that failed, and backups now wait. Its whole run took 42 s, with six backups, so none can have waited for the 30 s of that bug.
 
 The changes to `tests/outside/video.py` and `test_slow_computer` are as strict. The first reads a dimmed label only within 1.05 s of a blank.
+
+### Where each of the 321 kept cases last held
+
+The whole list takes about 35 minutes, five at a time, so it did not fit after the last fix.
+
+| build | cases | which |
+| --- | ---: | --- |
+| 31bfdd1a or 192bf783 | 216 | all of `operator`, `ledger`, `closing`, `shards`, `epochs`, `keys`, `clients`, `screens`, `networks`, `threads` and `platforms`, and most of the rest that concern relays |
+| fea92253, before the last changes to the channel, to stops and to commands | 79 | `core`, `paths`, `blanks`, `pictures`, `inputs`, `counts`, `review` and all but one of `connectors` |
+| 35a9f257 only | 20 | K6, K8, and some of `crowd`, `fleet`, `specs`, `changes`, `suspects` and `workers` |
+| none | 6 | K4 and J35 fail, as limits that the requirements state. specs-5 no longer reaches its trigger. tools-12, changes-12 and suspects-7 need the old wire. |
+
+No kept case that was run on fea92253 or later failed. The manual does not yet say that a car's time without a view can reach the ledger only with its next stream.
+
+**Not run at all:** several machines, ARM64, a container engine, `--upload`, Grafana, the console and the demo by hand, and a fresh clone.
