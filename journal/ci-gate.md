@@ -132,3 +132,16 @@ None of those three had to do with the last changes, and each had a cause.
 - **`outside.rejoins` could not read a dimmed picture.** A view came back for the third time in 894 ms, and was rightly dimmed for a second. The check now reads dimmed labels, but only in the second after a lost view.
 - **`test_slow_computer` passed only when the computer stalled.** Its 20 Mbps did not fit the channel, which reduced the frames first. It took 0.4 to 5 s to pass, and with a smaller picture mostly never did, which refuted our guess that frames were late.
   Its sender now has a radio with room, and it passes within about a second.
+
+The next run, on 31bfdd1a, passed in 14 minutes. Five passes in a row were not reached.
+
+**`make ci-full` has not passed in one go.** It needs about 45 minutes of the whole machine. These parts of it ran on 31bfdd1a, side by side, at a load of up to 110.
+
+| part | result |
+| --- | --- |
+| `make races` | It passed. |
+| the tests on ARM64 | They passed. |
+| tests in virtual time, under ASan and UBSan | About 300 long ones passed, and then all of the ledger's, the relay's, the console's and the processes'. The rest were not run. |
+| the untimed programs, under those | 45 passed, one was skipped, and `test_bills` failed: a car behind a slow uplink was billed 300 bytes too many. That is not traced. No sanitizer reported anything. |
+| the timed programs, under those | They were not run. |
+| the static analyser | 984 of 1,087 sources passed before we stopped it. It refuses a `double` as a loop's counter in `src/lab/run/flood_port.cpp`, which is harmless there, and is not mended. |
